@@ -32,10 +32,13 @@
     <module>tools/cli</module>
     <module>connectors/api</module>
     <module>connectors/external-client</module>
+    <module>connectors/postgres</module>
+    <module>connectors/postgres-client</module>
     <module>connectors/standin</module>
     <module>connectors/standin-client</module>
     <module>testing/kafka-server</module>
     <module>testing/known-bugs</module>
+    <module>testing/postgres-server</module>
     <module>testing/server-support</module>
     <module>testing/simulation</module>
     <module>testing/bench</module>
@@ -134,6 +137,11 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>

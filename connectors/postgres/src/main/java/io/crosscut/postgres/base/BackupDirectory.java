@@ -1,0 +1,316 @@
+package io.crosscut.postgres.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.MutationVisitor;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.PrivateFiles;
+import io.crosscut.platform.ResourceStack;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.platform.codec.Json;
+import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.postgres.wal.Lsn;
+import io.crosscut.postgres.wal.TimelineHistory;
+import io.crosscut.postgres.wal.WalCopier;
+import io.crosscut.postgres.wal.WalFormat;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * A source's stream as files: an agent's spooled base backup, or a restore in progress. No server
+ * can start on it, because the WAL is apart from the data files.
+ *
+ * <pre>
+ * files/      the base backup
+ * wal/LSN     the WAL segment that starts at LSN, up to where it was written
+ * wal-index   the end of each WAL entry, in 8 bytes
+ * state.json  what {@link #syncState} has made durable
+ * </pre>
+ *
+ * <p>Every write has a fixed file and offset. So after a crash, repeating the writes since the
+ * durable state overwrites whatever part of them has survived.
+ */
+public final class BackupDirectory implements MutationVisitor, Closeable {
+  /** In the base backup, it has a subdirectory for each tablespace's OID. */
+  public static final String TABLESPACE_DIRECTORY = "crosscut_tablespaces";
+
+  private static final String STATE_FILE = "state.json";
+
+  /** The values of the two metadata keys, the range of the WAL, and the caller's progress. */
+  record State(
+      @Nullable String server,
+      @Nullable String timelines,
+      long walStartLsn,
+      long walEndLsn,
+      long walEntryCount,
+      byte @Nullable [] progress) {}
+
+  private final Disk disk;
+  private final Path root;
+  private final CachedFile dataFile = new CachedFile();
+  private final CachedFile indexFile = new CachedFile();
+  private final Set<Path> unsyncedDirectories = new HashSet<>();
+  private final Set<Path> unsyncedFiles = new HashSet<>();
+  private @Nullable String server;
+  private @Nullable String timelines;
+  private @Nullable ServerDescription description;
+  private long walStartLsn;
+  private long walEndLsn;
+  private long walEntryCount;
+  private byte @Nullable [] progress;
+
+  /** Opens {@code root} at its durable state, and creates it if it is absent. */
+  public BackupDirectory(Disk disk, Path root) throws IOException {
+    this.disk = disk;
+    this.root = root;
+    PrivateFiles.createDirectories(root);
+    disk.syncDirectory(root.toAbsolutePath().resolve(".."));
+    if (disk.exists(root.resolve(STATE_FILE))) {
+      State state = readState(root.resolve(STATE_FILE));
+      server = state.server;
+      timelines = state.timelines;
+      walStartLsn = state.walStartLsn;
+      walEndLsn = state.walEndLsn;
+      walEntryCount = state.walEntryCount;
+      progress = state.progress;
+    } else {
+      disk.createDirectories(getFilesDirectory());
+      disk.createDirectories(getWalDirectory());
+    }
+  }
+
+  public Path getFilesDirectory() {
+    return root.resolve("files");
+  }
+
+  /** Returns the file of the segment that starts at {@code segmentLsn}. */
+  public Path getSegmentFile(long segmentLsn) {
+    return getWalDirectory().resolve("%016X".formatted(segmentLsn));
+  }
+
+  Path getIndexFile() {
+    return root.resolve("wal-index");
+  }
+
+  State getState() {
+    return new State(server, timelines, walStartLsn, walEndLsn, walEntryCount, progress);
+  }
+
+  public long getWalStartLsn() {
+    return walStartLsn;
+  }
+
+  public long getWalEndLsn() {
+    return walEndLsn;
+  }
+
+  public ServerDescription getServerDescription() throws IOException {
+    if (description == null) {
+      description = ServerDescription.decodeJson(requireValue(server));
+    }
+    return description;
+  }
+
+  public TimelineHistory getHistory() throws IOException {
+    return TimelineHistory.decodeText(requireValue(timelines));
+  }
+
+  public void describeServer(ServerDescription serverDescription, TimelineHistory history) {
+    server = serverDescription.encodeJson();
+    timelines = history.encodeText();
+  }
+
+  public byte @Nullable [] getProgress() {
+    return progress;
+  }
+
+  /** Sets what the next {@link #syncState} stores with the writes so far. */
+  public void setProgress(byte[] progress) {
+    this.progress = progress;
+  }
+
+  public void requireFreeBytes(long requiredBytes) throws IOException {
+    long freeBytes = disk.getFreeBytes(root);
+    if (freeBytes < requiredBytes) {
+      throw new IOException(
+          "the base backup has %d bytes, but only %d are free in %s; choose a larger spool_directory"
+              .formatted(requiredBytes, freeBytes, root));
+    }
+  }
+
+  public void createDirectory(String path) throws IOException {
+    Path directory = resolvePath(path);
+    PrivateFiles.createDirectories(directory);
+    unsyncedDirectories.add(directory);
+    unsyncedDirectories.add(directory.getParent());
+  }
+
+  void writeFile(String path, long offset, ByteBuffer content) throws IOException {
+    dataFile.writeBytes(resolvePath(path), offset, content);
+  }
+
+  @Override
+  public void put(ByteBuffer key, ByteBuffer value) throws IOException {
+    byte[] keyBytes = new byte[key.remaining()];
+    key.duplicate().get(keyBytes);
+    String text = new String(keyBytes, UTF_8);
+    if (text.equals(BackupKeys.SERVER)) {
+      server = UTF_8.decode(value.duplicate()).toString();
+      description = ServerDescription.decodeJson(server);
+    } else if (text.equals(BackupKeys.TIMELINES)) {
+      timelines = UTF_8.decode(value.duplicate()).toString();
+    } else {
+      String path = text.substring(0, Math.max(0, text.indexOf('\0')));
+      int offsetIndex = path.getBytes(UTF_8).length + 1;
+      switch (keyBytes.length - offsetIndex) {
+        case 0 -> createDirectory(path);
+        case Long.BYTES ->
+            writeFile(path, ByteBuffer.wrap(keyBytes).getLong(offsetIndex), value.duplicate());
+        default -> throw createRecordError("an invalid key");
+      }
+    }
+  }
+
+  @Override
+  public void append(long lsn, ByteBuffer key, ByteBuffer value) throws IOException {
+    if (walEntryCount == 0) {
+      walStartLsn = lsn;
+      walEndLsn = lsn;
+    }
+    if (lsn != walEndLsn
+        || lsn % WalCopier.BLOCK_BYTES + value.remaining() > WalCopier.BLOCK_BYTES) {
+      throw createRecordError(
+          "%d bytes of WAL at %s after WAL that ends at %s"
+              .formatted(value.remaining(), Lsn.formatLsn(lsn), Lsn.formatLsn(walEndLsn)));
+    }
+    WalFormat format = getServerDescription().walFormat();
+    dataFile.writeBytes(
+        getSegmentFile(format.getSegmentStart(lsn)),
+        lsn % format.segmentBytes(),
+        value.duplicate());
+    walEndLsn += value.remaining();
+    indexFile.writeBytes(
+        getIndexFile(),
+        walEntryCount++ * Long.BYTES,
+        ByteBuffer.allocate(Long.BYTES).putLong(0, walEndLsn));
+  }
+
+  @Override
+  public void putBlob(ByteBuffer key, BlobReference blob) throws IOException {
+    throw createRecordError("a blob");
+  }
+
+  @Override
+  public void delete(ByteBuffer key) throws IOException {
+    throw createRecordError("a deletion");
+  }
+
+  @Override
+  public void trim(long startOffset) throws IOException {
+    throw createRecordError("a trim");
+  }
+
+  /** Makes all writes durable, and then the state that covers them. */
+  public void syncState() throws IOException {
+    for (Path path : unsyncedFiles) {
+      try (DiskFile file = disk.openForWriting(path)) {
+        file.sync();
+      }
+    }
+    for (Path directory : unsyncedDirectories) {
+      disk.syncDirectory(directory);
+    }
+    unsyncedFiles.clear();
+    unsyncedDirectories.clear();
+    AtomicFiles.replace(
+        disk, root.resolve(STATE_FILE), ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(getState())));
+  }
+
+  /** Returns a reader of the writes so far. */
+  public BackupScanner openScanner() throws IOException {
+    return new BackupScanner(disk, this);
+  }
+
+  /** Closes the files without syncing them. */
+  @Override
+  public void close() throws IOException {
+    try (ResourceStack files = new ResourceStack()) {
+      files.add(dataFile);
+      files.add(indexFile);
+    }
+  }
+
+  private Path getWalDirectory() {
+    return root.resolve("wal");
+  }
+
+  /** A path comes from the network, so it must not lead out of the directory. */
+  private Path resolvePath(String path) throws IOException {
+    for (String name : path.split("/", -1)) {
+      if (name.isEmpty() || name.equals(".") || name.equals("..")) {
+        throw createRecordError("the path '" + path + "'");
+      }
+    }
+    try {
+      return getFilesDirectory().resolve(path);
+    } catch (InvalidPathException e) {
+      throw new IOException("cannot create the file '" + path + "'; use a UTF-8 locale", e);
+    }
+  }
+
+  private static State readState(Path file) throws IOException {
+    try {
+      return Json.MAPPER.readValue(Files.readAllBytes(file), State.class);
+    } catch (JacksonException e) {
+      throw new CorruptDataException(file + " is damaged: " + e.getOriginalMessage());
+    }
+  }
+
+  private String requireValue(@Nullable String value) throws CorruptDataException {
+    if (value == null) {
+      throw new CorruptDataException(root + " has no base backup");
+    }
+    return value;
+  }
+
+  private static CorruptDataException createRecordError(String content) {
+    return new CorruptDataException("a record of a PostgreSQL source has " + content);
+  }
+
+  /** Keeps the file of the last write open. */
+  private final class CachedFile implements Closeable {
+    private @Nullable Path openPath;
+    private @Nullable DiskFile file;
+
+    void writeBytes(Path path, long offset, ByteBuffer content) throws IOException {
+      if (file == null || !path.equals(openPath)) {
+        close();
+        file = disk.openForWriting(path);
+        openPath = path;
+      }
+      if (unsyncedFiles.add(path)) {
+        unsyncedDirectories.add(path.getParent());
+      }
+      file.write(content, offset);
+    }
+
+    @Override
+    public void close() throws IOException {
+      DiskFile closed = file;
+      file = null;
+      if (closed != null) {
+        closed.close();
+      }
+    }
+  }
+}

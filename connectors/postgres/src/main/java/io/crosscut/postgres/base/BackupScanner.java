@@ -1,0 +1,140 @@
+package io.crosscut.postgres.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crosscut.connector.source.MutationVisitor;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.postgres.wal.WalCopier;
+import io.crosscut.postgres.wal.WalFormat;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a {@link BackupDirectory} as mutations, in the order of a snapshot. */
+public final class BackupScanner {
+  private record Metadata(String key, String value) {}
+
+  private record Entry(String path, boolean isDirectory, long sizeBytes) {}
+
+  private final Disk disk;
+  private final BackupDirectory directory;
+  private final BackupDirectory.State state;
+  private final Queue<Metadata> metadata = new ArrayDeque<>();
+  private final Queue<Entry> entries;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BackupKeys.CHUNK_BYTES);
+  private final long totalBytes;
+  private long fileOffset;
+  private long walEntryIndex;
+  private long walLsn;
+
+  BackupScanner(Disk disk, BackupDirectory directory) throws IOException {
+    this.disk = disk;
+    this.directory = directory;
+    state = directory.getState();
+    addMetadata(BackupKeys.SERVER, state.server());
+    addMetadata(BackupKeys.TIMELINES, state.timelines());
+    entries = new ArrayDeque<>(listEntries(directory.getFilesDirectory()));
+    walLsn = state.walStartLsn();
+    totalBytes = entries.stream().mapToLong(Entry::sizeBytes).sum() + state.walEndLsn() - walLsn;
+  }
+
+  /** Returns the size of the files and the WAL. */
+  public long getTotalBytes() {
+    return totalBytes;
+  }
+
+  public boolean hasNextMutation() {
+    return !metadata.isEmpty() || !entries.isEmpty() || walEntryIndex < state.walEntryCount();
+  }
+
+  public void visitNextMutation(MutationVisitor visitor) throws IOException {
+    if (!metadata.isEmpty()) {
+      Metadata next = metadata.remove();
+      visitor.put(UTF_8.encode(next.key), UTF_8.encode(next.value));
+    } else if (!entries.isEmpty()) {
+      visitEntry(entries.element(), visitor);
+    } else {
+      visitWal(visitor);
+    }
+  }
+
+  private void visitEntry(Entry entry, MutationVisitor visitor) throws IOException {
+    if (entry.isDirectory) {
+      visitor.put(BackupKeys.encodeDirectoryKey(entry.path), ByteBuffer.allocate(0));
+    } else {
+      int length = (int) Math.min(BackupKeys.CHUNK_BYTES, entry.sizeBytes - fileOffset);
+      visitor.put(
+          BackupKeys.encodeChunkKey(entry.path, fileOffset),
+          readBytes(directory.getFilesDirectory().resolve(entry.path), fileOffset, length));
+      fileOffset += length;
+    }
+    if (fileOffset == entry.sizeBytes) {
+      fileOffset = 0;
+      entries.remove();
+    }
+  }
+
+  private void visitWal(MutationVisitor visitor) throws IOException {
+    WalFormat format = directory.getServerDescription().walFormat();
+    long endLsn =
+        readBytes(directory.getIndexFile(), walEntryIndex++ * Long.BYTES, Long.BYTES).getLong();
+    if (endLsn <= walLsn || endLsn - walLsn > WalCopier.BLOCK_BYTES) {
+      throw new CorruptDataException(directory.getIndexFile() + " is damaged");
+    }
+    visitor.append(
+        walLsn,
+        ByteBuffer.allocate(0),
+        readBytes(
+            directory.getSegmentFile(format.getSegmentStart(walLsn)),
+            walLsn % format.segmentBytes(),
+            (int) (endLsn - walLsn)));
+    walLsn = endLsn;
+  }
+
+  private ByteBuffer readBytes(Path path, long offset, int length) throws IOException {
+    try (DiskFile file = disk.openForReading(path)) {
+      file.read(buffer.clear().limit(length), offset);
+      return buffer.flip();
+    } catch (EOFException | NoSuchFileException e) {
+      throw new CorruptDataException(path + " is missing or truncated");
+    }
+  }
+
+  private void addMetadata(String key, @Nullable String value) {
+    if (value != null) {
+      metadata.add(new Metadata(key, value));
+    }
+  }
+
+  private static List<Entry> listEntries(Path root) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.skip(1).toList()) {
+        BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+        boolean isDirectory = attributes.isDirectory();
+        entries.add(
+            new Entry(
+                root.relativize(path).toString(),
+                isDirectory,
+                isDirectory ? 0 : attributes.size()));
+      }
+    }
+    entries.sort(
+        Comparator.comparing(entry -> entry.path.getBytes(UTF_8), Arrays::compareUnsigned));
+    return entries;
+  }
+}

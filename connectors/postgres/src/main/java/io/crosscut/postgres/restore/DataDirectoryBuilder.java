@@ -1,0 +1,164 @@
+package io.crosscut.postgres.restore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crosscut.platform.Address;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.storage.AtomicFiles;
+import io.crosscut.postgres.base.BackupDirectory;
+import io.crosscut.postgres.wal.TimelineHistory;
+import io.crosscut.postgres.wal.WalFormat;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Turns a restored {@link BackupDirectory} into a data directory whose first start recovers to the
+ * cut. After a crash, every step can be repeated.
+ *
+ * <p>The WAL is zero after the cut, and no recovery target is set: {@code recovery_target_lsn}
+ * applies one record too many, or fails at the end of the WAL.
+ */
+final class DataDirectoryBuilder {
+  private static final String RECOVERY_FILE = "crosscut-recovery.conf";
+  private static final String ORIGINAL_SUFFIX = ".production";
+
+  /** They can name production's data directory, WAL archive and primary. */
+  private static final List<String> REPLACED_FILES =
+      List.of("postgresql.conf", "postgresql.auto.conf");
+
+  private static final String DEFAULT_ACCESS =
+      """
+      local all all peer
+      host all all samehost scram-sha-256
+      host replication all samehost scram-sha-256
+      """;
+
+  private final Disk disk;
+  private final BackupDirectory backup;
+  private final Path files;
+
+  DataDirectoryBuilder(Disk disk, BackupDirectory backup) {
+    this.disk = disk;
+    this.backup = backup;
+    files = backup.getFilesDirectory();
+  }
+
+  void buildAt(Path dataDirectory, Address address) throws IOException {
+    // An extended marker can name a timeline that starts after it.
+    TimelineHistory history = backup.getHistory();
+    history = history.truncateAt(history.findTimelineAt(backup.getWalEndLsn() - 1));
+    writeSettings(address, history.timeline());
+    linkTablespaces();
+    moveSegments(history);
+    Files.setPosixFilePermissions(files, PosixFilePermissions.fromString("rwx------"));
+    disk.syncDirectory(files);
+    disk.rename(files, dataDirectory);
+    disk.syncDirectory(dataDirectory.toAbsolutePath().resolve(".."));
+  }
+
+  private void writeSettings(Address address, long timeline) throws IOException {
+    // The recovery file is written after the originals are renamed, and before their replacements.
+    if (!disk.exists(files.resolve(RECOVERY_FILE))) {
+      for (String name : REPLACED_FILES) {
+        if (disk.exists(files.resolve(name))) {
+          disk.rename(files.resolve(name), files.resolve(name + ORIGINAL_SUFFIX));
+        }
+      }
+      disk.syncDirectory(files);
+      writeFile(RECOVERY_FILE, formatRecoverySettings(timeline));
+    }
+    StringBuilder text = new StringBuilder(formatFixedSettings(address));
+    Map<String, String> settings = new TreeMap<>(backup.getServerDescription().settings());
+    // Production may have enabled prepared transactions after the base backup.
+    settings.merge(
+        "max_prepared_transactions",
+        settings.getOrDefault("max_connections", "0"),
+        (left, right) -> Integer.parseInt(left) > Integer.parseInt(right) ? left : right);
+    settings.forEach((name, value) -> text.append(name + " = '" + value + "'\n"));
+    writeFile("postgresql.conf", text.toString());
+    // Debian keeps this file outside the data directory.
+    if (!disk.exists(files.resolve("pg_hba.conf"))) {
+      writeFile("pg_hba.conf", DEFAULT_ACCESS);
+    }
+    disk.delete(files.resolve("standby.signal"));
+    writeFile("recovery.signal", "");
+  }
+
+  private static String formatFixedSettings(Address address) {
+    return """
+    # Written by 'crosscut restore'. Production's settings are in the *%s files, if they were
+    # in its data directory.
+    listen_addresses = '%s'
+    port = %d
+    unix_socket_directories = '/tmp'
+
+    # A subscription would take its changes from production's publisher. Raise this after a failover.
+    max_logical_replication_workers = 0
+
+    include_if_exists = '%s'
+
+    """
+        .formatted(ORIGINAL_SUFFIX, address.host(), address.port(), RECOVERY_FILE);
+  }
+
+  private static String formatRecoverySettings(long timeline) {
+    return """
+    # The first start replays pg_wal, refuses connections until the cut, and deletes this file.
+    hot_standby = off
+    restore_command = 'false'
+    recovery_target_timeline = '%d'
+    recovery_end_command = 'rm %s'
+    """
+        .formatted(timeline, RECOVERY_FILE);
+  }
+
+  /** The links are relative, so the data directory can be moved. */
+  private void linkTablespaces() throws IOException {
+    for (String oid : disk.listNames(files.resolve(BackupDirectory.TABLESPACE_DIRECTORY))) {
+      Path link = files.resolve("pg_tblspc").resolve(oid);
+      disk.delete(link);
+      Files.createSymbolicLink(link, Path.of("..", BackupDirectory.TABLESPACE_DIRECTORY, oid));
+    }
+    disk.syncDirectory(files.resolve("pg_tblspc"));
+  }
+
+  /** A segment in which a timeline starts has that timeline's name, as in production. */
+  private void moveSegments(TimelineHistory history) throws IOException {
+    WalFormat format = backup.getServerDescription().walFormat();
+    Path walDirectory = files.resolve("pg_wal");
+    long endLsn = backup.getWalEndLsn();
+    for (long lsn = backup.getWalStartLsn(); lsn < endLsn; lsn += format.segmentBytes()) {
+      long usedBytes = Math.min(format.segmentBytes(), endLsn - lsn);
+      Path segment =
+          walDirectory.resolve(
+              format.formatSegmentName(history.findTimelineAt(lsn + usedBytes - 1), lsn));
+      if (disk.exists(segment)) {
+        continue;
+      }
+      if (usedBytes < format.segmentBytes()) {
+        try (DiskFile file = disk.openForWriting(backup.getSegmentFile(lsn))) {
+          // An interrupted restore of a later cut can have written more.
+          file.truncate(usedBytes);
+          file.write(ByteBuffer.allocate(1), format.segmentBytes() - 1L);
+          file.sync();
+        }
+      }
+      disk.rename(backup.getSegmentFile(lsn), segment);
+    }
+    if (history.timeline() > 1) {
+      writeFile("pg_wal/%08X.history".formatted(history.timeline()), history.formatFile());
+    }
+    disk.syncDirectory(walDirectory);
+  }
+
+  private void writeFile(String name, String content) throws IOException {
+    AtomicFiles.replace(disk, files.resolve(name), UTF_8.encode(content));
+  }
+}

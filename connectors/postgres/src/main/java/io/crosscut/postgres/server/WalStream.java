@@ -1,0 +1,121 @@
+package io.crosscut.postgres.server;
+
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.platform.Clock;
+import io.crosscut.postgres.wal.Lsn;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Streams the WAL of one timeline on demand, and keeps the newest bytes in a ring buffer. So the
+ * search for tokens and the shipping read what has crossed the network once.
+ */
+final class WalStream implements Closeable {
+  private static final int RING_BYTES = 8 << 20;
+
+  /** A greater distance costs more than a new connection. */
+  private static final int MAX_SKIPPED_BYTES = RING_BYTES / 2;
+
+  private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int STATUS_BYTES = 1 + 4 * Long.BYTES + 1;
+
+  private final ReplicationConnection connection;
+  private final Clock clock;
+  private final long timeline;
+  private final long startLsn;
+  private final byte[] ring = new byte[RING_BYTES];
+  private long endLsn;
+  private long statusSentAtNanos;
+
+  /** Takes over {@code connection}. It uses no slot, so any number of agents can stream at once. */
+  WalStream(ReplicationConnection connection, Clock clock, long timeline, long startLsn)
+      throws IOException {
+    this.connection = connection;
+    this.clock = clock;
+    this.timeline = timeline;
+    this.startLsn = startLsn;
+    endLsn = startLsn;
+    statusSentAtNanos = clock.getMonotonicNanos();
+    connection.sendCommand(
+        "START_REPLICATION PHYSICAL " + Lsn.formatLsn(startLsn) + " TIMELINE " + timeline);
+  }
+
+  boolean canRead(long requestedTimeline, long lsn) {
+    return requestedTimeline == timeline
+        && lsn >= Math.max(startLsn, endLsn - RING_BYTES)
+        && lsn <= endLsn + MAX_SKIPPED_BYTES;
+  }
+
+  /** Requires {@link #canRead}, and that the server has flushed the range. */
+  void readWal(long lsn, byte[] destination, int offset, int length) throws IOException {
+    while (endLsn < lsn + length) {
+      receiveMessage();
+    }
+    int ringOffset = (int) (lsn % RING_BYTES);
+    int firstLength = Math.min(length, RING_BYTES - ringOffset);
+    System.arraycopy(ring, ringOffset, destination, offset, firstLength);
+    System.arraycopy(ring, 0, destination, offset + firstLength, length - firstLength);
+  }
+
+  private void receiveMessage() throws IOException {
+    ReplicationConnection.Message message;
+    try {
+      message = connection.receiveMessage();
+    } catch (ServerException e) {
+      if (e.isMissingFile()) {
+        throw new SourceTrimmedException(
+            e.getMessage()
+                + "; the backlog has exceeded max_slot_wal_keep_size, or the slot is gone");
+      }
+      throw e;
+    }
+    if (message.type() == 'c' || message.type() == ReplicationConnection.READY_FOR_QUERY) {
+      throw new IOException("the server has ended the WAL stream at " + Lsn.formatLsn(endLsn));
+    }
+    if (message.type() != ReplicationConnection.COPY_DATA) {
+      return;
+    }
+    ByteBuffer body = message.body();
+    boolean isKeepalive = body.get() == 'k';
+    if (!isKeepalive) {
+      appendWal(body);
+    }
+    if (isKeepalive || clock.getMonotonicNanos() - statusSentAtNanos > STATUS_INTERVAL_NANOS) {
+      sendStatus();
+    }
+  }
+
+  private void appendWal(ByteBuffer body) throws IOException {
+    long lsn = body.getLong();
+    if (lsn != endLsn) {
+      throw new IOException(
+          "the WAL stream has jumped from " + Lsn.formatLsn(endLsn) + " to " + Lsn.formatLsn(lsn));
+    }
+    // The server's end of WAL and its clock follow.
+    body.position(body.position() + 2 * Long.BYTES);
+    while (body.hasRemaining()) {
+      int ringOffset = (int) (endLsn % RING_BYTES);
+      int length = Math.min(body.remaining(), RING_BYTES - ringOffset);
+      body.get(ring, ringOffset, length);
+      endLsn += length;
+    }
+  }
+
+  /**
+   * Reports only a write position. Without a flush position, the server never chooses this
+   * connection as a synchronous standby, even with {@code synchronous_standby_names = '*'}.
+   */
+  private void sendStatus() throws IOException {
+    byte[] status = new byte[STATUS_BYTES];
+    ByteBuffer.wrap(status).put((byte) 'r').putLong(endLsn);
+    connection.sendMessage(ReplicationConnection.COPY_DATA, status);
+    statusSentAtNanos = clock.getMonotonicNanos();
+  }
+
+  @Override
+  public void close() {
+    connection.close();
+  }
+}

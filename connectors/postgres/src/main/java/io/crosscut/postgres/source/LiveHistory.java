@@ -1,0 +1,179 @@
+package io.crosscut.postgres.source;
+
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.platform.Clock;
+import io.crosscut.postgres.PostgresConfig;
+import io.crosscut.postgres.server.PrimaryFinder;
+import io.crosscut.postgres.server.PrimarySession;
+import io.crosscut.postgres.wal.Lsn;
+import io.crosscut.postgres.wal.TimelineHistory;
+import io.crosscut.postgres.wal.WalInput;
+import io.crosscut.postgres.wal.WalPosition;
+import io.crosscut.postgres.wal.WalPosition.Probe;
+import io.crosscut.postgres.wal.WalRecordReader;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the primary through failovers, and proves that it continues a position (rule 12). */
+final class LiveHistory implements WalInput {
+  private static final int MAX_VERIFIED_PROBES = 1000;
+
+  private final Supplier<PostgresConfig> config;
+  private final Clock clock;
+  private final PrimaryFinder finder = new PrimaryFinder();
+
+  /** Those that the present session has in its WAL, oldest first. */
+  private final SequencedSet<Probe> verifiedProbes = new LinkedHashSet<>();
+
+  private @Nullable PrimarySession session;
+  private boolean isOnlyCandidate;
+
+  LiveHistory(Supplier<PostgresConfig> config, Clock clock) {
+    this.config = config;
+    this.clock = clock;
+  }
+
+  /** Connects if there is no session. */
+  PrimarySession getSession() throws IOException {
+    if (session == null) {
+      PrimaryFinder.Primary primary = finder.findPrimary(config.get());
+      isOnlyCandidate = primary.isOnlyCandidate();
+      session = PrimarySession.openSession(config.get(), primary.address(), clock);
+    }
+    return session;
+  }
+
+  void closeSession() {
+    if (session != null) {
+      session.close();
+    }
+    session = null;
+    verifiedProbes.clear();
+  }
+
+  /** Reads from the present session. After a reconnection, first verify the range's end. */
+  @Override
+  public void readWal(long lsn, byte[] destination, int length) throws IOException {
+    getSession().readWal(lsn, destination, length);
+  }
+
+  /** Returns a new end position, which includes every write that any client has seen. */
+  WalPosition readEndPosition(@Nullable WalPosition previous) throws IOException {
+    if (previous != null) {
+      verifyContinuation(previous);
+    }
+    Probe probe = getSession().commitProbe();
+    // The nonce proves that the WAL stream comes from the server that has committed (rule 17).
+    if (!getSession().hasNonce(probe)) {
+      throw new IOException("the streamed WAL lacks the message that the agent has just committed");
+    }
+    rememberProbe(probe);
+    return probe.getEndPosition();
+  }
+
+  /**
+   * Verifies {@code previous}, and that no failover since then can have lost an acknowledged commit
+   * that the backup has not seen.
+   */
+  void verifyContinuation(WalPosition previous) throws IOException {
+    Probe probe = previous.probe();
+    verifyProbe(probe);
+    for (TimelineHistory.Fork fork : getSession().getHistory().forks()) {
+      boolean wasSynchronous = fork.parentTimeline() == probe.timeline() && probe.isReplicated();
+      if (fork.parentTimeline() >= probe.timeline() && !wasSynchronous && !followsShutdown(fork)) {
+        throw createFailoverError(fork.parentTimeline(), fork.lsn());
+      }
+    }
+  }
+
+  /** Throws {@link SourceDivergedException} unless the WAL up to {@code probe} is unchanged. */
+  void verifyProbe(Probe probe) throws IOException {
+    PrimarySession current = getSession();
+    if (verifiedProbes.contains(probe)) {
+      return;
+    }
+    if (probe.systemIdentifier() != current.getSystemIdentifier()) {
+      throw new SourceDivergedException(
+          "%s has system identifier %d, but the backup has %d"
+              .formatted(
+                  describeServer(), current.getSystemIdentifier(), probe.systemIdentifier()));
+    }
+    if (probe.timeline() > current.getHistory().timeline()) {
+      // Another agent has followed a failover, and this session may be with the deposed primary.
+      closeSession();
+      current = getSession();
+    }
+    long forkLsn = findForkLsn(probe);
+    if (probe.endLsn() > current.getLastProbe().endLsn()) {
+      current.commitProbe();
+    }
+    try {
+      if (probe.endLsn() > current.getLastProbe().endLsn() || !current.hasNonce(probe)) {
+        throw new SourceDivergedException(
+            "%s has other WAL before %s than the backup; it has an old disk"
+                .formatted(describeServer(), probe.getEndPosition()));
+      }
+    } catch (SourceTrimmedException e) {
+      // An automatic reseed would conceal the failover.
+      if (!probe.isReplicated() && probe.timeline() < current.getHistory().timeline()) {
+        throw createFailoverError(probe.timeline(), forkLsn);
+      }
+      throw e;
+    }
+    rememberProbe(probe);
+  }
+
+  /** Returns where the server has left the timeline of {@code probe}, which must be after it. */
+  private long findForkLsn(Probe probe) throws IOException {
+    TimelineHistory history = getSession().getHistory();
+    OptionalLong forkLsn = history.findEndLsn(probe.timeline());
+    if (forkLsn.isEmpty()) {
+      String mismatch =
+          "%s is on timeline %d, which does not continue the backup's timeline %d"
+              .formatted(describeServer(), history.timeline(), probe.timeline());
+      throw history.timeline() < probe.timeline() && !isOnlyCandidate
+          ? new IOException(mismatch + "; its successor may be among the unreachable servers")
+          : new SourceDivergedException(mismatch);
+    }
+    if (forkLsn.getAsLong() < probe.endLsn()) {
+      throw new SourceDivergedException(
+          "%s was promoted at %s, but the backup has reached %s; the failover has lost commits"
+              .formatted(
+                  describeServer(), Lsn.formatLsn(forkLsn.getAsLong()), probe.getEndPosition()));
+    }
+    return forkLsn.getAsLong();
+  }
+
+  /** A primary writes its shutdown checkpoint last, so a replica that has it has lost nothing. */
+  private boolean followsShutdown(TimelineHistory.Fork fork) throws IOException {
+    PrimarySession current = getSession();
+    long lastRecordLsn =
+        new WalRecordReader(current, current.getFormat(), fork.lsn()).readRecord().getPreviousLsn();
+    return new WalRecordReader(current, current.getFormat(), lastRecordLsn)
+        .readRecord()
+        .isShutdownCheckpoint();
+  }
+
+  private SourceDivergedException createFailoverError(long timeline, long forkLsn)
+      throws IOException {
+    return new SourceDivergedException(
+        "%s has left timeline %d at %s in a failover that is not known to be synchronous, so it can lack acknowledged commits"
+            .formatted(describeServer(), timeline, Lsn.formatLsn(forkLsn)));
+  }
+
+  private void rememberProbe(Probe probe) {
+    verifiedProbes.addLast(probe);
+    if (verifiedProbes.size() > MAX_VERIFIED_PROBES) {
+      verifiedProbes.removeFirst();
+    }
+  }
+
+  private String describeServer() throws IOException {
+    return "PostgreSQL at " + getSession().getSqlConnection().getAddress();
+  }
+}

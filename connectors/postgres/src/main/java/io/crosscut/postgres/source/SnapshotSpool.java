@@ -1,0 +1,192 @@
+package io.crosscut.postgres.source;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.PrivateFiles;
+import io.crosscut.postgres.PostgresConfig;
+import io.crosscut.postgres.base.BackupDirectory;
+import io.crosscut.postgres.base.BackupScanner;
+import io.crosscut.postgres.base.ServerDescription;
+import io.crosscut.postgres.server.BaseBackupReader;
+import io.crosscut.postgres.server.PrimarySession;
+import io.crosscut.postgres.server.ReplicationConnection;
+import io.crosscut.postgres.wal.WalCopier;
+import io.crosscut.postgres.wal.WalPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes base backups into {@code spool_directory}. A base backup is consistent only with the WAL up
+ * to its end, so the snapshot's position is unknown before all files are copied. See
+ * journal/postgres-snapshots.md.
+ */
+final class SnapshotSpool {
+  /** Recovery needs these to be at least as high as in production. */
+  private static final String SETTINGS_QUERY =
+      """
+      SELECT name, setting FROM pg_settings
+      WHERE name IN ('max_connections', 'max_locks_per_transaction', 'max_prepared_transactions',
+                     'max_replication_slots', 'max_active_replication_origins', 'max_wal_senders',
+                     'max_worker_processes', 'max_slot_wal_keep_size', 'track_commit_timestamp',
+                     'wal_level', 'wal_log_hints')\
+      """;
+
+  /** An empty file with this name and a snapshot's id marks that snapshot as persisted. */
+  private static final String ID_FILE_PREFIX = "snapshot-";
+
+  private final Supplier<PostgresConfig> config;
+  private final Disk disk;
+  private final Set<Path> openDirectories = ConcurrentHashMap.newKeySet();
+
+  SnapshotSpool(Supplier<PostgresConfig> config, Disk disk) {
+    this.config = config;
+    this.disk = disk;
+  }
+
+  /** The caller has made the server retain its WAL. */
+  SourceSnapshot takeSnapshot(LiveHistory history) throws IOException {
+    deleteUnusedSnapshots();
+    PrivateFiles.createDirectories(config.get().spoolDirectory());
+    Path root = config.get().spoolDirectory().resolve(getDirectoryPrefix() + UUID.randomUUID());
+    try (BackupDirectory directory = new BackupDirectory(disk, root)) {
+      copyServer(history, directory);
+      directory.syncState();
+      return new Snapshot(root, directory);
+    } catch (IOException e) {
+      disk.deleteRecursively(root);
+      throw e;
+    }
+  }
+
+  @Nullable SourceSnapshot reopenSnapshot(long snapshotId) throws IOException {
+    SourceSnapshot snapshot = null;
+    for (Path root : listSnapshots()) {
+      if (disk.exists(root.resolve(ID_FILE_PREFIX + snapshotId))) {
+        try (BackupDirectory directory = new BackupDirectory(disk, root)) {
+          snapshot = new Snapshot(root, directory);
+        }
+      }
+    }
+    deleteUnusedSnapshots();
+    return snapshot;
+  }
+
+  private static void copyServer(LiveHistory history, BackupDirectory directory)
+      throws IOException {
+    PrimarySession session = history.getSession();
+    SortedMap<String, String> settings = new TreeMap<>();
+    for (List<String> row : session.getSqlConnection().queryRows(SETTINGS_QUERY)) {
+      settings.put(row.get(0), row.get(1));
+    }
+    directory.describeServer(
+        new ServerDescription(ServerDescription.FORMAT_VERSION, session.getFormat(), settings),
+        session.getHistory());
+    // The copy can take longer than wal_sender_timeout.
+    session.closeStreams();
+    long startLsn;
+    try (ReplicationConnection connection = session.openReplicationConnection()) {
+      startLsn = BaseBackupReader.copyFiles(connection, directory);
+    }
+    WalPosition end = history.readEndPosition(null);
+    // Recovery validates the header of the first segment, so the copy starts there.
+    WalCopier copier =
+        new WalCopier(
+            session, session.getFormat(), session.getFormat().getSegmentStart(startLsn), startLsn);
+    try {
+      while (copier.getLsn() < end.lsn()) {
+        copier.copyEntry(end.lsn(), directory);
+      }
+    } catch (SourceTrimmedException e) {
+      throw new IOException("the base backup must be repeated: " + e.getMessage(), e);
+    }
+    directory.setProgress(end.encodePosition().bytes());
+  }
+
+  private String getDirectoryPrefix() {
+    return "crosscut-base." + config.get().name() + ".";
+  }
+
+  private List<Path> listSnapshots() throws IOException {
+    Path spoolDirectory = config.get().spoolDirectory();
+    return disk.listNames(spoolDirectory).stream()
+        .filter(name -> name.startsWith(getDirectoryPrefix()))
+        .map(spoolDirectory::resolve)
+        .toList();
+  }
+
+  private void deleteUnusedSnapshots() throws IOException {
+    for (Path root : listSnapshots()) {
+      if (!openDirectories.contains(root)) {
+        deleteSnapshot(root);
+      }
+    }
+  }
+
+  /** Deletes the id first, so that no process reopens a snapshot that lacks some files. */
+  private void deleteSnapshot(Path root) throws IOException {
+    for (String name : disk.listNames(root)) {
+      if (name.startsWith(ID_FILE_PREFIX)) {
+        disk.delete(root.resolve(name));
+        disk.syncDirectory(root);
+      }
+    }
+    disk.deleteRecursively(root);
+  }
+
+  private final class Snapshot implements SourceSnapshot {
+    private final Path root;
+    private final Position position;
+    private final BackupScanner scanner;
+    private final RecordEncoder encoder = new RecordEncoder();
+
+    Snapshot(Path root, BackupDirectory directory) throws IOException {
+      this.root = root;
+      position = new Position(Objects.requireNonNull(directory.getProgress()));
+      scanner = directory.openScanner();
+      openDirectories.add(root);
+    }
+
+    @Override
+    public Marker getMarker(long epoch) {
+      return new Marker(epoch, List.of(position));
+    }
+
+    @Override
+    public long getEstimatedBytes() {
+      return scanner.getTotalBytes();
+    }
+
+    @Override
+    public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
+      for (long byteCount = 0; scanner.hasNextMutation() && byteCount < maxBytes; ) {
+        byteCount += encoder.writeRecord(scanner::visitNextMutation, sink);
+      }
+      return !scanner.hasNextMutation();
+    }
+
+    @Override
+    public void persistSnapshot(long snapshotId, int streamCount) throws IOException {
+      disk.openForWriting(root.resolve(ID_FILE_PREFIX + snapshotId)).close();
+      disk.syncDirectory(root);
+    }
+
+    @Override
+    public void close() throws IOException {
+      openDirectories.remove(root);
+      deleteSnapshot(root);
+    }
+  }
+}

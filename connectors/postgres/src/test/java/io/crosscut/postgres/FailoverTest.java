@@ -1,0 +1,195 @@
+package io.crosscut.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.connector.external.CutClosure.MarkerExtension;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.postgres.source.PostgresSource;
+import io.crosscut.postgres.wal.WalPosition;
+import io.crosscut.servers.postgres.PostgresCluster;
+import io.crosscut.servers.postgres.PostgresCluster.Replication;
+import io.crosscut.servers.postgres.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailoverTest {
+  private static final String SUM_QUERY = "SELECT sum(id) FROM payment";
+  private static final String WAITING_QUERY =
+      "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+
+  @TempDir Path directory;
+  private PostgresCluster cluster;
+  private PostgresServer primary;
+  private TestBackup backup;
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    backup.close();
+    cluster.close();
+  }
+
+  @Test
+  void backupFollowsTwoSynchronousFailovers() throws Exception {
+    startCluster(2, Replication.SYNCHRONOUS, "wal_keep_size = 0");
+    Marker proposal = backup.proposeMarker();
+    PositionDependency acknowledged;
+    PositionDependency unreplicated;
+    try (TrackedClient client = new TrackedClient(primary)) {
+      acknowledged = client.executeSql("INSERT INTO payment VALUES (1)");
+      // No replica gets the WAL of this open transaction, but the reader's position has it.
+      client.executeSql("BEGIN", "INSERT INTO payment VALUES (100)");
+      unreplicated =
+          new PositionDependency(acknowledged.streamId(), 1, acknowledged.position() + 1_000_000);
+      primary.getProcess().kill();
+    }
+    assertThatThrownBy(backup::proposeMarker).isNotInstanceOf(SourceDivergedException.class);
+    backup.source.reconnect();
+    assertThatThrownBy(backup::proposeMarker).hasMessageContaining("found no PostgreSQL primary");
+    primary = cluster.promoteReplica();
+    primary.executeSql("INSERT INTO payment VALUES (2)");
+    // Only the slot on the former replica keeps the backlog.
+    recycleWal();
+
+    MarkerExtension extension =
+        backup.source.extendMarker(proposal, List.of(acknowledged, unreplicated));
+    assertThat(extension.missing()).isEmpty();
+    Marker atFork = backup.saveCut(extension.marker());
+    backup.saveCut();
+    primary.executeSql("INSERT INTO payment VALUES (4)");
+    primary.getProcess().kill();
+    primary = cluster.promoteReplica();
+    primary.changeSetting("synchronous_standby_names", "");
+    primary.executeSql("INSERT INTO payment VALUES (8)");
+    backup.replaceAgent();
+    Marker last = backup.saveCut();
+
+    assertThat(WalPosition.decodeMarker(last).probe().timeline()).isEqualTo(3);
+    assertThat(backup.startCopy(atFork).queryValue(SUM_QUERY)).isEqualTo("1");
+    assertThat(backup.startCopy(last).queryValue(SUM_QUERY)).isEqualTo("15");
+    assertThat(backup.startCopy(backup.seedSource()).queryValue(SUM_QUERY)).isEqualTo("15");
+  }
+
+  @Test
+  void markerWaitsForTheSynchronousReplica() throws Exception {
+    startCluster(1, Replication.SYNCHRONOUS);
+    // The agent's own stream matches this list, and must not confirm commits.
+    primary.changeSetting("synchronous_standby_names", "ANY 1 (*)");
+    backup.saveCut();
+    PostgresServer replica = cluster.listReplicas().getFirst();
+    replica.stop();
+
+    FutureTask<Marker> proposal = new FutureTask<>(backup::proposeMarker);
+    new Thread(proposal).start();
+    primary.waitUntil(() -> primary.queryValue(WAITING_QUERY).equals("1"));
+    assertThat(primary.queryValue("SELECT bool_and(flush_lsn IS NULL) FROM pg_stat_replication"))
+        .isEqualTo("t");
+    // The server reports a canceled wait as a successful commit.
+    primary.executeSql(
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+    assertThatThrownBy(proposal::get).hasMessageContaining("canceling wait");
+
+    PostgresConfig config = TestBackup.createConfig(cluster, directory, 1000);
+    try (TestBackup shortTimeoutBackup = new TestBackup(cluster, directory, config)) {
+      int[] timeoutCount = {0};
+      primary.waitUntil(
+          () -> {
+            try {
+              shortTimeoutBackup.source.readTail();
+              throw new AssertionError("the tail has a commit that no replica has");
+            } catch (IOException e) {
+              return e.getMessage().contains("no synchronous replica") && ++timeoutCount[0] == 3;
+            }
+          });
+    }
+    assertThat(primary.queryValue(WAITING_QUERY)).isEqualTo("1");
+
+    replica.start();
+    backup.source.reconnect();
+    backup.saveCut();
+  }
+
+  @Test
+  void asynchronousFailoverIsADivergence() throws Exception {
+    startCluster(1, Replication.ASYNCHRONOUS);
+    PostgresServer replica = cluster.listReplicas().getFirst();
+    Marker replicated = backup.saveCut();
+    awaitReplay(replica);
+    replica.followPrimary(null);
+    primary.waitUntil(
+        () -> replica.queryValue("SELECT count(*) FROM pg_stat_wal_receiver").equals("0"));
+    primary.executeSql("INSERT INTO payment VALUES (1)");
+    Marker lost = backup.saveCut();
+    primary.getProcess().kill();
+    cluster.promoteReplica().executeSql("INSERT INTO payment SELECT generate_series(2, 100)");
+    backup.source.reconnect();
+
+    assertThatThrownBy(() -> backup.source.verifyMarker(lost))
+        .isInstanceOf(SourceDivergedException.class)
+        .hasMessageContaining("the failover has lost commits");
+    // An agent that has not seen the lost commit cannot rule it out.
+    backup.source.verifyMarker(replicated);
+    assertThatThrownBy(() -> backup.source.placeMarkers(9, 9, replicated))
+        .isInstanceOf(SourceDivergedException.class)
+        .hasMessageContaining("not known to be synchronous");
+
+    backup.seedSource();
+    assertThat(backup.startCopy(backup.saveCut()).queryValue(SUM_QUERY)).isEqualTo("5049");
+  }
+
+  @Test
+  void switchoverAfterAShutdownContinuesAndIgnoresTheOldPrimary() throws Exception {
+    startCluster(1, Replication.ASYNCHRONOUS);
+    primary.executeSql("INSERT INTO payment VALUES (1)");
+    backup.source.reconnect();
+    primary.stop();
+    PostgresServer successor = cluster.promoteReplica();
+    successor.executeSql("INSERT INTO payment VALUES (2)");
+    Marker cut = backup.saveCut();
+    primary.start();
+    backup.source.reconnect();
+    successor.getProcess().kill();
+
+    assertThatThrownBy(backup::proposeMarker)
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("among the unreachable servers");
+
+    successor.start();
+    backup.source.reconnect();
+    try (PostgresSource other = backup.createSource()) {
+      other.verifyMarker(cut);
+    }
+    assertThat(backup.startCopy(backup.saveCut()).queryValue(SUM_QUERY)).isEqualTo("3");
+  }
+
+  private void startCluster(int replicaCount, Replication replication, String... settings)
+      throws Exception {
+    cluster = PostgresCluster.startCluster(directory, replicaCount, replication, settings);
+    primary = cluster.getPrimary();
+    primary.executeSql("CREATE TABLE payment (id int)");
+    backup = new TestBackup(cluster, directory);
+    backup.seedSource();
+    for (PostgresServer replica : cluster.listReplicas()) {
+      replica.waitUntil(
+          () -> replica.queryValue("SELECT count(*) FROM pg_replication_slots").equals("1"));
+    }
+  }
+
+  private void awaitReplay(PostgresServer replica) throws Exception {
+    String lsn = primary.queryValue("SELECT pg_current_wal_flush_lsn()");
+    replica.waitUntil(
+        () -> replica.queryValue("SELECT pg_last_wal_replay_lsn() >= '" + lsn + "'").equals("t"));
+  }
+
+  private void recycleWal() throws Exception {
+    primary.executeSql("SELECT pg_switch_wal()");
+    primary.executeSql("SELECT pg_logical_emit_message(true, 'other', '')", "CHECKPOINT");
+  }
+}

@@ -1,0 +1,174 @@
+package io.crosscut.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.connector.external.CutClosure.MarkerExtension;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.postgres.wal.Lsn;
+import io.crosscut.postgres.wal.WalPosition;
+import io.crosscut.servers.Commands;
+import io.crosscut.servers.postgres.PostgresCluster;
+import io.crosscut.servers.postgres.PostgresServer;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One server crashes, returns with an old disk, discards its backlog, or has damaged data. */
+class HistoryLossTest {
+  private static final String SLOT_QUERY = "SELECT restart_lsn FROM pg_replication_slots";
+
+  @TempDir Path directory;
+  private PostgresCluster cluster;
+  private PostgresServer server;
+  private TestBackup backup;
+
+  @BeforeEach
+  void seedServer() throws Exception {
+    cluster =
+        PostgresCluster.startServer(
+            directory, "wal_keep_size = 0", "max_slot_wal_keep_size = 32MB", "wal_buffers = 256kB");
+    server = cluster.getPrimary();
+    server.executeSql("CREATE TABLE payment (id int)");
+    backup = new TestBackup(cluster, directory);
+    backup.seedSource();
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    backup.close();
+    cluster.close();
+  }
+
+  @Test
+  void positionThatACrashDiscardedIsClamped() throws Exception {
+    PositionDependency seen;
+    try (TrackedClient client = new TrackedClient(server)) {
+      client.executeSql("INSERT INTO payment VALUES (1)");
+      // The WAL writer would flush the record.
+      String walWriterPid =
+          server.queryValue("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'");
+      Commands.runCommand(
+          new ProcessBuilder("sh", "-c", "kill -STOP $0", walWriterPid), Duration.ofMinutes(1));
+      // The start of this record leaves the WAL buffers, and the crash discards its end.
+      seen =
+          client.executeSql(
+              "BEGIN", "SELECT pg_logical_emit_message(false, 'other', repeat('x', 1000000))");
+      server.getProcess().kill();
+    }
+    server.start();
+    backup.source.reconnect();
+
+    Marker proposal = backup.proposeMarker();
+    MarkerExtension extension = backup.source.extendMarker(proposal, List.of(seen));
+
+    assertThat(WalPosition.decodeMarker(proposal).lsn()).isLessThan(seen.position());
+    assertThat(extension).isEqualTo(new MarkerExtension(proposal, List.of()));
+    server.executeSql("INSERT INTO payment VALUES (2)");
+    assertThat(backup.startCopy(backup.saveCut()).queryValue("SELECT sum(id) FROM payment"))
+        .isEqualTo("3");
+  }
+
+  @Test
+  void oldDiskIsADivergenceAlsoAfterItHasPassedTheMarker() throws Exception {
+    backup.source.reconnect();
+    server.stop();
+    Path image = directory.resolve("image");
+    Commands.runCommand(
+        new ProcessBuilder("cp", "-a", server.getDataDirectory().toString(), image.toString()),
+        Duration.ofMinutes(5));
+    server.start();
+    server.executeSql("INSERT INTO payment SELECT generate_series(1, 1000)");
+    backup.saveCut();
+    backup.source.reconnect();
+    server.close();
+    new SystemDisk().deleteRecursively(server.getDataDirectory());
+    Files.move(image, server.getDataDirectory());
+    server.start();
+
+    assertThatThrownBy(backup::proposeMarker).isInstanceOf(SourceDivergedException.class);
+    server.executeSql("INSERT INTO payment SELECT generate_series(1, 2000)");
+    assertThatThrownBy(backup::proposeMarker).isInstanceOf(SourceDivergedException.class);
+  }
+
+  @Test
+  void slotKeepsTheBacklogUpToItsLimit() throws Exception {
+    releaseWal();
+    recycleSegments(1);
+    backup.replaceAgent();
+    backup.saveCut();
+    releaseWal();
+
+    backup.source.close();
+    recycleSegments(4);
+
+    assertThat(server.queryValue("SELECT wal_status FROM pg_replication_slots")).isEqualTo("lost");
+    assertThatThrownBy(backup::replaceAgent).isInstanceOf(SourceTrimmedException.class);
+    backup.seedSource();
+    releaseWal();
+    recycleSegments(1);
+    backup.replaceAgent();
+    assertThat(backup.startCopy(backup.saveCut()).queryValue("SELECT count(*) FROM payment"))
+        .isEqualTo("6");
+  }
+
+  @Test
+  void damagedWalAndPagesAreNotBackedUp() throws Exception {
+    String lsn = server.queryValue("SELECT pg_logical_emit_message(true, 'other', 'abcdefgh') - 9");
+    // The server would rewrite a page that it is still filling.
+    server.executeSql("SELECT pg_switch_wal()");
+    backup.source.reconnect();
+    flipByte(
+        "pg_wal/" + server.queryValue("SELECT pg_walfile_name('" + lsn + "')"),
+        Lsn.parseLsn(lsn) % (16 << 20));
+
+    assertThatThrownBy(backup::saveCut)
+        .isInstanceOf(SourceDamagedException.class)
+        .hasMessageContaining("fails its checksum");
+
+    server.executeSql("INSERT INTO payment VALUES (1)", "CHECKPOINT");
+    String tableFile = server.queryValue("SELECT pg_relation_filepath('payment')");
+    flipByte(tableFile, 8000);
+
+    assertThatThrownBy(backup::seedSource)
+        .isInstanceOf(SourceDamagedException.class)
+        .hasMessageContaining(tableFile);
+    assertThat(directory.resolve("spool")).isEmptyDirectory();
+  }
+
+  /** Waits until the slot retains only the WAL after the last marker. */
+  private void releaseWal() throws IOException {
+    backup.source.retainFrom(backup.lastMarker);
+    String lsn = Lsn.formatLsn(WalPosition.decodeMarker(backup.lastMarker).lsn() - Long.BYTES);
+    server.waitUntil(() -> server.queryValue(SLOT_QUERY).equals(lsn));
+  }
+
+  private void recycleSegments(int segmentCount) throws Exception {
+    for (int index = 0; index < segmentCount; index++) {
+      server.executeSql("SELECT pg_switch_wal()", "INSERT INTO payment VALUES (1)");
+    }
+    server.executeSql("CHECKPOINT");
+  }
+
+  private void flipByte(String path, long offset) throws IOException {
+    try (RandomAccessFile file =
+        new RandomAccessFile(server.getDataDirectory().resolve(path).toFile(), "rw")) {
+      file.seek(offset);
+      int value = file.read();
+      file.seek(offset);
+      file.write(~value);
+    }
+  }
+}

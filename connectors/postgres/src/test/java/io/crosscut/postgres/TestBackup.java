@@ -1,0 +1,224 @@
+package io.crosscut.postgres;
+
+import io.crosscut.connector.config.ClusterView;
+import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.external.DependencyCursor;
+import io.crosscut.connector.external.DependencySink;
+import io.crosscut.connector.restore.RestoreTarget;
+import io.crosscut.connector.restore.SourceWriter;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.platform.system.SystemClock;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.postgres.source.PostgresSource;
+import io.crosscut.servers.postgres.PostgresCluster;
+import io.crosscut.servers.postgres.PostgresServer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** Plays the agent and the standbys of one source, with the records in memory. */
+final class TestBackup implements Closeable {
+  static final String SOURCE_NAME = "ledger";
+
+  record View(UUID clusterId, List<? extends SourceConfig> sources) implements ClusterView {
+    @Override
+    public int getTimeline() {
+      return 1;
+    }
+
+    @Override
+    public Path getControlDirectory() {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  /** What a dependency cursor has reported. */
+  static final class Dependencies implements DependencySink {
+    final List<ExternalDependency> dependencies = new ArrayList<>();
+    int untrackedCount;
+
+    @Override
+    public void acceptDependency(ExternalDependency dependency) {
+      dependencies.add(dependency);
+    }
+
+    @Override
+    public void acceptUntrackedWrite() {
+      untrackedCount++;
+    }
+  }
+
+  final View view;
+  PostgresSource source;
+  Marker lastMarker;
+
+  private final PostgresCluster cluster;
+  private final Path directory;
+  private final List<byte[]> records = new ArrayList<>();
+  private final Map<Marker, Integer> recordCounts = new HashMap<>();
+  private SourceCursor cursor;
+
+  /** {@code directory} is that of {@code cluster}, so that the server's user can reach copies. */
+  TestBackup(PostgresCluster cluster, Path directory) {
+    this(cluster, directory, createConfig(cluster, directory, 60_000));
+  }
+
+  TestBackup(PostgresCluster cluster, Path directory, PostgresConfig config) {
+    this.cluster = cluster;
+    this.directory = directory;
+    view = new View(UUID.randomUUID(), List.of(config));
+    source = createSource();
+  }
+
+  static PostgresConfig createConfig(PostgresCluster cluster, Path directory, int timeoutMs) {
+    return new PostgresConfig(
+        SOURCE_NAME,
+        "localhost",
+        cluster.listAddresses(),
+        PostgresCluster.BACKUP_USER,
+        cluster.getPasswordFile(),
+        directory.resolve("spool"),
+        null,
+        null,
+        null,
+        null,
+        null,
+        timeoutMs);
+  }
+
+  /** Returns the source of another agent. */
+  PostgresSource createSource() {
+    return (PostgresSource)
+        new PostgresConnector()
+            .createSource(() -> view, SOURCE_NAME, new SystemClock(), new SystemDisk());
+  }
+
+  /** Continues at the last marker with a new process. */
+  void replaceAgent() throws IOException {
+    source.close();
+    source = createSource();
+    records.subList(recordCounts.get(lastMarker), records.size()).clear();
+    cursor = source.openCursor(lastMarker);
+  }
+
+  Marker seedSource() throws IOException {
+    records.clear();
+    try (SourceSnapshot snapshot = source.openSnapshot()) {
+      records.addAll(readSnapshot(snapshot));
+      lastMarker = snapshot.getMarker(lastMarker == null ? 0 : lastMarker.epoch() + 1);
+    }
+    recordCounts.put(lastMarker, records.size());
+    source.retainFrom(lastMarker);
+    cursor = source.openCursor(lastMarker);
+    return lastMarker;
+  }
+
+  void readOpenEpoch() throws IOException {
+    cursor.readOpenEpoch(lastMarker.epoch() + 1, Integer.MAX_VALUE, createSink(records));
+  }
+
+  Marker proposeMarker() throws IOException {
+    long epoch = lastMarker.epoch() + 1;
+    return source.placeMarkers(epoch, epoch, lastMarker).getFirst();
+  }
+
+  Marker saveCut() throws IOException {
+    return saveCut(proposeMarker());
+  }
+
+  Marker saveCut(Marker marker) throws IOException {
+    records.addAll(readDelta(cursor, marker));
+    source.verifyMarker(marker);
+    recordCounts.put(marker, records.size());
+    lastMarker = marker;
+    return marker;
+  }
+
+  Dependencies readDependencies(Marker start, Marker end) throws IOException {
+    Dependencies result = new Dependencies();
+    DependencyCursor dependencies = source.openDependencyCursor(start, end);
+    while (!dependencies.readDependencies(10_000, result)) {}
+    return result;
+  }
+
+  /** Saves a cut, and returns the dependencies of its delta. */
+  Dependencies saveCutAndReadDependencies() throws IOException {
+    return readDependencies(lastMarker, saveCut());
+  }
+
+  /** Returns the base and the deltas of {@code cut}. */
+  List<byte[]> listRecords(Marker cut) {
+    return records.subList(0, recordCounts.get(cut));
+  }
+
+  /** Returns the data directory. */
+  Path restoreCut(Marker cut) throws IOException {
+    Path output = createOutputDirectory();
+    try (RestoreTarget target = openTarget(output)) {
+      SourceWriter writer = openWriter(target);
+      commitBatch(writer, listRecords(cut), new byte[] {1});
+      writer.syncRecords();
+      target.completeRestore(view);
+    }
+    return output.resolve(SOURCE_NAME);
+  }
+
+  PostgresServer startCopy(Marker cut) throws IOException {
+    return cluster.startCopy(restoreCut(cut));
+  }
+
+  Path createOutputDirectory() throws IOException {
+    return Files.createDirectory(directory.resolve("restored-" + UUID.randomUUID()));
+  }
+
+  static RestoreTarget openTarget(Path output) {
+    return new PostgresConnector().openRestoreTarget(new SystemDisk(), output, true);
+  }
+
+  SourceWriter openWriter(RestoreTarget target) throws IOException {
+    return target.openSource(view.sources().getFirst().toSourceTopology());
+  }
+
+  static void commitBatch(SourceWriter writer, List<byte[]> records, byte[] progress)
+      throws IOException {
+    try (SourceWriter.Batch batch = writer.createBatch()) {
+      for (byte[] record : records) {
+        batch.acceptRecord(0, record, 0, record.length);
+      }
+      batch.commitRecords(progress);
+    }
+  }
+
+  static List<byte[]> readSnapshot(SourceSnapshot snapshot) throws IOException {
+    List<byte[]> records = new ArrayList<>();
+    while (!snapshot.readRecords(1 << 20, createSink(records))) {}
+    return records;
+  }
+
+  static List<byte[]> readDelta(SourceCursor cursor, Marker marker) throws IOException {
+    List<byte[]> records = new ArrayList<>();
+    while (!cursor.readToMarker(marker, 200_000, createSink(records))) {}
+    return records;
+  }
+
+  @Override
+  public void close() {
+    source.close();
+  }
+
+  private static RecordSink createSink(List<byte[]> records) {
+    return (_, bytes, offset, length) ->
+        records.add(Arrays.copyOfRange(bytes, offset, offset + length));
+  }
+}
