@@ -1,4 +1,4 @@
-# KB294: a long outage expires the list of runs (partly fixed)
+# KB294: a long outage expires the list of runs
 
 **Found by** narrowing an exemption of the simulation's check of rule 20, which excused any cut whose floor had passed the last list of runs. Not repeated on real processes.
 
@@ -8,7 +8,7 @@
 
 **Fix.** `ProofChecker` then reads the next list, if it is stored. That is the case when another source has stopped the cuts.
 
-**Tests.** In `DependencyScenarioTest`, `writeToAnImageIsFlaggedAfterAnAgentOutageLongerThanTheRetention` failed without the fix. The case with the coordinators is an expected failure.
+**Tests.** In `DependencyScenarioTest`, `writeToAnImageIsFlaggedAfterAnAgentOutageLongerThanTheRetention` failed without the fix. The case with the coordinators passes since that later fix.
 
-**What remains.** If the source itself shipped nothing, a cut can be saved before the next list arrives. Only the service's check of the proof then flags it. Two further fixes were not built:
+**The rest** was fixed by a [run table in every base](untracked-writes.md). If the source itself shipped nothing, a cut could be saved before the next list arrived. Two other fixes were not built:
 waiting for that list could stop full standbys, and a list in every delta costs up to 4 KiB for each epoch of an idle source.

@@ -51,7 +51,7 @@ final class BackupBinding {
    */
   boolean tryAdmitStandby(StandbyBeacon beacon) {
     if (beacon.backupId() == 0) {
-      // An empty node is not bound yet. One with a topology has an earlier release.
+      // An empty node is not bound yet, nor is one whose directory an earlier release has written.
       return backupId == 0 || beacon.topologyTimeline() > 0;
     }
     if (beacon.backupId() != backupId) {

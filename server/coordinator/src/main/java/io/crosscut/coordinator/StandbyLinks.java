@@ -203,7 +203,6 @@ final class StandbyLinks {
       beacons.put(standby, beacon);
       updateTopology(standby, beacon);
       if (standbysToQuery.remove(standby)) {
-        // A standby of protocol 3 closes the connection, and sends its topology on the next one.
         sendMessage(standby, new RequestTopology());
       }
       highestEpoch = Math.max(highestEpoch, beacon.highestEpoch());

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -78,14 +77,6 @@ public final class GroupRecovery {
   }
 
   private void checkPreconditions(Map<String, NodeReport> reports) throws IOException {
-    reports.forEach(
-        (name, report) -> {
-          if (Objects.requireNonNull(report.versions().get(name)).maxProtocol()
-              < AcceptAbsence.MIN_PROTOCOL_VERSION) {
-            throw new UsageException(
-                name + " runs a release without this command; upgrade it, and repeat the command");
-          }
-        });
     if (reports.values().stream().allMatch(report -> report.timeline() == 0)) {
       throw new UsageException(
           "%s both have an empty disk; start %s, with an empty disk too if its own is lost"

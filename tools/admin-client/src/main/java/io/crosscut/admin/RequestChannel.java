@@ -42,9 +42,9 @@ public final class RequestChannel<R> {
     return connectFailed || dialer.getRefusal().isPresent();
   }
 
-  /** Returns whether the standby accepts a connection of version {@code minProtocol} or higher. */
-  public boolean isConnectedWith(int minProtocol) {
-    return dialer.isConnected() && !isUnreachable() && dialer.getProtocolVersion() >= minProtocol;
+  /** Returns whether the standby accepts the connection. */
+  public boolean isConnected() {
+    return dialer.isConnected() && !isUnreachable();
   }
 
   /**

@@ -1,14 +1,10 @@
 package io.crosscut.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crosscut.connector.source.Marker;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.CatalogProtocol.Deltas;
-import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadLastDelta;
-import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadTails;
 import io.crosscut.protocol.message.CatalogProtocol.StoredTails;
 import io.crosscut.protocol.topology.SourceHistory;
@@ -85,13 +81,7 @@ public final class UnsavedMarkerReader {
   private static CompletableFuture<List<Marker>> readTails(
       StandbyClient node, SourceHistory source) {
     ReadTails query = new ReadTails(source.getCurrentSequence(), source.agent());
-    return node.sendQuery(new ReadLocalReport(), NodeReport.class, ANSWER_TIMEOUT)
-        .thenCompose(
-            report ->
-                requireNonNull(report.versions().get(node.getName())).maxProtocol()
-                        < ReadTails.MIN_PROTOCOL_VERSION
-                    ? CompletableFuture.completedFuture(new StoredTails(List.of()))
-                    : node.sendQuery(query, StoredTails.class, ANSWER_TIMEOUT))
+    return node.sendQuery(query, StoredTails.class, ANSWER_TIMEOUT)
         .thenApply(StoredTails::tails)
         .exceptionally(_ -> List.of());
   }

@@ -2,6 +2,7 @@ package io.crosscut.agent.source;
 
 import io.crosscut.agent.shipping.ReplicaGroup;
 import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.util.List;
 
@@ -59,20 +60,13 @@ public final class StreamAdmission {
   }
 
   private int countDueStreams(SourceHistory source, ReplicaGroup group) {
-    // A standby of protocol version 3 shows its topology only through the saved cuts.
-    long storedEpoch =
-        group.findQuorumValue(ack -> Math.max(ack.topologyEpoch(), ack.savedEpoch())).orElse(0);
+    long storedEpoch = group.findQuorumValue(Acknowledgement::topologyEpoch).orElse(0);
     int storedCount =
         source.getDefinitionAt(Math.max(source.getFirstEpoch(), storedEpoch)).streams().size();
     if (!context.source().sizesMarkersByAdmission()) {
       return storedCount;
     }
     int committedCount = source.streamFirstEpochs().size();
-    // Here those cuts need the admission, so such a standby would block it permanently.
-    if (group.listAcknowledgements().stream()
-        .anyMatch(ack -> ack.topologyEpoch() == 0 && ack.savedEpoch() > 0)) {
-      return committedCount;
-    }
     // An earlier process has admitted the streams of its markers.
     return Math.clamp(journaledCount, storedCount, committedCount);
   }

@@ -133,13 +133,11 @@ public final class FloorSelector {
     return checkedCuts;
   }
 
-  /** A node of protocol 3 runs no check, and must not stop expiry. */
   private static Optional<LostCuts> findResult(MissingCuts report, ExpiryCheck request) {
     ExpiryCheckResult result = report.expiryCheck();
-    if (result == null) {
-      return Optional.of(report.cuts());
-    }
-    return result.id() == request.id() ? Optional.of(result.missingCuts()) : Optional.empty();
+    return result != null && result.id() == request.id()
+        ? Optional.of(result.missingCuts())
+        : Optional.empty();
   }
 
   /**

@@ -45,9 +45,9 @@ public final class DecisionChannel {
     return channel.isUnreachable();
   }
 
-  /** See {@link RequestChannel#isConnectedWith}. */
-  boolean isConnectedWith(int minProtocol) {
-    return channel.isConnectedWith(minProtocol);
+  /** See {@link RequestChannel#isConnected}. */
+  boolean isConnected() {
+    return channel.isConnected();
   }
 
   /** Passes the reply to {@code callback}, or {@link Unavailable} if the connection fails first. */

@@ -56,17 +56,14 @@ final class ElectionRequester {
 
   private void requestElection() {
     long nowNanos = platform.clock().getMonotonicNanos();
-    List<DecisionChannel> voters =
-        channels.stream()
-            .filter(channel -> channel.isConnectedWith(ElectWithout.MIN_PROTOCOL))
-            .toList();
+    List<DecisionChannel> voters = channels.stream().filter(DecisionChannel::isConnected).toList();
     if (voters.size() != QUORUM || nowNanos - nextRequestAtNanos < 0) {
       return;
     }
     nextRequestAtNanos = nowNanos + backoffNanos;
     backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     for (DecisionChannel excluded : channels) {
-      if (!excluded.isConnectedWith(0)) {
+      if (!excluded.isConnected()) {
         ElectWithout request = new ElectWithout(excluded.getName());
         voters.forEach(voter -> voter.sendOperation(request, _ -> {}));
       }

@@ -69,8 +69,7 @@ final class QuorumCall<T extends Outcome> {
       Operation operation = operationSupplier.get();
       boolean needsForwarding =
           operation.isLeaseOperation()
-              && channels.stream()
-                  .allMatch(other -> other.isConnectedWith(0) == other.equals(channel));
+              && channels.stream().allMatch(other -> other.isConnected() == other.equals(channel));
       // Two unreachable nodes end a lease operation only after the third has tried to forward it.
       boolean mayAwaitForwarding = operation.isLeaseOperation() && !needsForwarding;
       channel.sendOperation(
