@@ -1,11 +1,13 @@
 package io.crosscut.client;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,38 +28,61 @@ public final class CausalContext {
   private final int timeline;
   private final GreatestTimestamp greatest;
   private final ScopeImports scopeImports;
+  private final DependencyVersions versions;
   private final @Nullable CausalContext parent;
 
+  /** The context of the process, which is this or its outermost parent. */
+  private final CausalContext process;
+
   /** Guarded by itself. */
-  private final ProofSet proofs = new ProofSet();
+  private final ProofSet replyProofs;
 
   /**
-   * In a process's context, the proofs of its replies, which no import can displace. Guarded by
-   * {@link #proofs}.
+   * An import is merged before a service has verified it, and can be forged. So it is kept apart,
+   * where it cannot replace the proof of a reply. Guarded by {@link #replyProofs}.
    */
-  private final ProofSet replyProofs = new ProofSet();
+  private final ProofSet importedProofs;
 
   /** The proofs of every {@link #importOrdering} of the process, which no token names. */
   private final RecentProofs orderingProofs;
 
-  /** The imports for which the {@link #proofs} of the process had no room. */
+  /** The imports for which the {@link #importedProofs} of the process had no room. */
   private final RecentProofs overflowProofs;
 
-  /** Guarded by {@link #proofs}. */
+  /** The version of the last dependency of this context or its scopes that no token names. */
+  private final AtomicLong unnamedVersion = new AtomicLong();
+
+  /** The greatest argument of {@link #confirmDependencies} of this context and its scopes. */
+  private final AtomicLong loggedVersion = new AtomicLong();
+
+  /** Guarded by {@link #replyProofs}. */
   private boolean hasExportedToken;
 
-  /** Is implied by {@link #proofs}. The replies of one group commit have the same proof. */
+  /** Is implied by {@link #replyProofs}. The replies of one group commit have the same proof. */
   private volatile @Nullable WriteProof lastProof;
 
-  /** Creates the context of a process. */
+  /** Creates the context of a process that only passes tokens on, or waits for them. */
   public CausalContext(UUID clusterId, int timeline) {
+    this(clusterId, timeline, null);
+  }
+
+  /**
+   * Creates the context of a process.
+   *
+   * @param verifier that of the process's service client, if it has one
+   */
+  public CausalContext(UUID clusterId, int timeline, @Nullable ImportVerifier verifier) {
     this.clusterId = clusterId;
     this.timeline = timeline;
     greatest = new GreatestTimestamp(null);
-    scopeImports = new ScopeImports(greatest);
-    orderingProofs = new RecentProofs();
-    overflowProofs = new RecentProofs();
+    scopeImports = new ScopeImports(greatest, verifier);
+    versions = new DependencyVersions();
+    replyProofs = new ProofSet(WriteProof::implies, versions::incrementVersion);
+    importedProofs = new ProofSet(WriteProof::impliesInSameRun, versions::incrementVersion);
+    orderingProofs = new RecentProofs(versions, loggedVersion::get);
+    overflowProofs = new RecentProofs(versions, loggedVersion::get);
     parent = null;
+    process = this;
   }
 
   private CausalContext(CausalContext parent) {
@@ -65,9 +90,13 @@ public final class CausalContext {
     timeline = parent.timeline;
     greatest = new GreatestTimestamp(parent.greatest);
     scopeImports = parent.scopeImports;
+    versions = parent.versions;
+    replyProofs = new ProofSet(WriteProof::implies, () -> {});
+    importedProofs = new ProofSet(WriteProof::impliesInSameRun, () -> {});
     orderingProofs = parent.orderingProofs;
     overflowProofs = parent.overflowProofs;
     this.parent = parent;
+    process = parent.process;
   }
 
   /**
@@ -98,23 +127,24 @@ public final class CausalContext {
   public void observeReply(HybridTimestamp timestamp, WriteProof proof) {
     greatest.addReply(timestamp);
     if (!proof.equals(lastProof)) {
-      addProofs(List.of(proof), /* isComplete= */ true, /* isImport= */ false);
       addReplyProof(proof);
       lastProof = proof;
     }
   }
 
-  /** Merges a reply that has no proof. No wait confirms a later token of this context. */
+  /**
+   * Merges a reply that has no proof. No wait confirms a later token of this context, and the next
+   * write is untracked.
+   */
   public void observeTimestamp(HybridTimestamp timestamp) {
     greatest.addUnverifiedReply(timestamp);
-    addProofs(List.of(), /* isComplete= */ false, /* isImport= */ false);
+    addImportedProofs(List.of(), /* isComplete= */ false);
   }
 
   /** Returns the proofs of this context, for a service client to present to their sources. */
   public List<WriteProof> listProofs() {
-    synchronized (proofs) {
-      Set<WriteProof> listed = new LinkedHashSet<>(proofs.listProofs());
-      listed.addAll(replyProofs.listProofs());
+    synchronized (replyProofs) {
+      Set<WriteProof> listed = new LinkedHashSet<>(listNamedProofs());
       if (parent == null) {
         listed.addAll(overflowProofs.listProofs());
       }
@@ -122,19 +152,45 @@ public final class CausalContext {
     }
   }
 
-  /** Returns the proofs that a service client must send before its next write. */
+  /** Returns the proofs of the process, which a service client must send before its next write. */
   public List<WriteProof> listDependencies() {
-    List<WriteProof> dependencies = new ArrayList<>(listProofs());
+    List<WriteProof> dependencies = new ArrayList<>(process.listProofs());
     dependencies.addAll(orderingProofs.listProofs());
     return dependencies;
   }
 
-  /** Returns a count that grows whenever {@link #listDependencies} gains one. Takes no lock. */
+  /**
+   * Returns a count that grows whenever {@link #listDependencies} gains one, and whenever {@link
+   * #findDropVersion} grows. Takes no lock.
+   */
   public long getProofVersion() {
-    return proofs.getVersion()
-        + replyProofs.getVersion()
-        + orderingProofs.getVersion()
-        + overflowProofs.getVersion();
+    return versions.getVersion();
+  }
+
+  /**
+   * Returns the proof version at which the process last dropped a dependency, or 0 if a service has
+   * logged that. Call it after {@link #listDependencies}. Whenever it has grown, a service client
+   * must declare the next write of each connection untracked (rule 22).
+   */
+  public long findDropVersion() {
+    long dropVersion = versions.getDropVersion();
+    return dropVersion > process.loggedVersion.get() ? dropVersion : 0;
+  }
+
+  /**
+   * Records that a write of this context has appended a record, with which its service has logged
+   * the dependencies. Later writes depend on that record, so these proofs may now be removed. Call
+   * it after {@link #observeReply}.
+   *
+   * @param proofVersion {@link #getProofVersion} from before the write was first sent
+   */
+  public void confirmDependencies(long proofVersion) {
+    if (proofVersion > loggedVersion.get()) {
+      loggedVersion.accumulateAndGet(proofVersion, Math::max);
+    }
+    if (parent != null) {
+      parent.confirmDependencies(proofVersion);
+    }
   }
 
   /**
@@ -150,11 +206,10 @@ public final class CausalContext {
       Set<WriteProof> contained, HybridTimestamp timestamp, WriteProof successor) {
     if (!contained.isEmpty()) {
       greatest.addReply(timestamp);
-      synchronized (proofs) {
-        proofs.removeProofs(successor.source(), contained::contains);
-        proofs.addProof(successor);
+      synchronized (replyProofs) {
+        importedProofs.removeProofs(successor.source(), contained::contains);
         replyProofs.removeProofs(successor.source(), contained::contains);
-        replyProofs.addProof(successor);
+        addReplyProof(successor);
         overflowProofs.removeProofs(contained);
       }
     }
@@ -162,8 +217,10 @@ public final class CausalContext {
 
   /** Returns whether {@link #replaceProofs} is urgent to keep this context's tokens complete. */
   public boolean needsFewerProofs() {
-    synchronized (proofs) {
-      return hasExportedToken && proofs.getProofCount() > getMaxProofCount() * 3 / 4;
+    synchronized (replyProofs) {
+      return hasExportedToken
+          && replyProofs.getProofCount() + importedProofs.getProofCount()
+              > getMaxProofCount() * 3 / 4;
     }
   }
 
@@ -174,27 +231,31 @@ public final class CausalContext {
   public String exportToken() {
     CausalToken token;
     List<HybridTimestamp> imports;
-    synchronized (proofs) {
+    // A write's proof is merged before it raises loggedVersion, so that is read first.
+    boolean hasUnnamedDependencies = unnamedVersion.get() > loggedVersion.get();
+    synchronized (replyProofs) {
       hasExportedToken = true;
       // A timestamp is merged before its proof, so these cover every proof. An import is removed
       // only after the reply that verifies it was merged, so the imports are read first.
       imports = listScopeImports();
+      List<WriteProof> proofs = listNamedProofs();
       token =
-          proofs.isComplete() && proofs.getProofCount() <= getMaxProofCount()
-              ? new CausalToken(
-                  clusterId, timeline, getTimestamp(), /* isComplete= */ true, proofs.listProofs())
-              : CausalToken.createIncomplete(
-                  clusterId, timeline, getTimestamp(), proofs.listProofs());
+          replyProofs.isComplete()
+                  && importedProofs.isComplete()
+                  && proofs.size() <= getMaxProofCount()
+              ? new CausalToken(clusterId, timeline, getTimestamp(), /* isComplete= */ true, proofs)
+              : CausalToken.createIncomplete(clusterId, timeline, getTimestamp(), proofs);
     }
-    return token.attachImports(imports).encode();
+    return token.attachImports(imports, hasUnnamedDependencies).encode();
   }
 
   /**
    * Merges a token that another context exported. Later writes follow the writes that it names, and
-   * later tokens name those too.
+   * later tokens name those too. At a limit of unverified imports, it waits for their verification.
    *
    * @throws EndedTimelineException if it is from before a failover
    * @throws InvalidTokenException if it is corrupt, of another cluster or of a later timeline
+   * @throws UnverifiedImportException if it needs a verification that has failed
    */
   public void importToken(String encodedToken) {
     CausalToken token = parseToken(encodedToken);
@@ -202,7 +263,11 @@ public final class CausalContext {
       throw new EndedTimelineException(token.timeline(), timeline);
     }
     addImport(token);
-    addProofs(token.proofs(), token.isComplete(), /* isImport= */ true);
+    addImportedProofs(token.proofs(), token.isComplete());
+    if (token.hasUnnamedDependencies()) {
+      versions.recordDrop();
+      recordUnnamedDependency(versions.getVersion());
+    }
   }
 
   /**
@@ -211,12 +276,20 @@ public final class CausalContext {
    * effect.
    *
    * @throws InvalidTokenException if it is corrupt, of another cluster or of a later timeline
+   * @throws UnverifiedImportException as {@link #importToken} does
    */
   public void importOrdering(String encodedToken) {
     CausalToken token = parseToken(encodedToken);
     if (token.timeline() == timeline) {
       addImport(token);
       token.proofs().forEach(orderingProofs::addProof);
+      boolean omitsProofs = !token.isComplete() || token.hasUnnamedDependencies();
+      if (omitsProofs) {
+        versions.recordDrop();
+      }
+      if (omitsProofs || !token.proofs().isEmpty()) {
+        recordUnnamedDependency(versions.incrementVersion());
+      }
     }
   }
 
@@ -249,16 +322,17 @@ public final class CausalContext {
    * @param verified an authentic timestamp with at least the epoch of each authentic import
    */
   public void resolveScopeImports(List<HybridTimestamp> checked, HybridTimestamp verified) {
-    greatest.addReply(verified);
-    scopeImports.removeImports(checked);
+    scopeImports.resolveImports(checked, verified);
   }
 
   private void addImport(CausalToken token) {
-    greatest.addImport(token.timestamp());
+    List<HybridTimestamp> imports = new ArrayList<>(token.unverifiedImports());
     if (parent != null) {
-      scopeImports.addImport(token.timestamp());
+      imports.add(token.timestamp());
     }
-    token.unverifiedImports().forEach(scopeImports::addImport);
+    // First, because it can refuse the token.
+    scopeImports.addImports(imports, token.findMaxOmittedEpoch());
+    greatest.addImport(token.timestamp());
   }
 
   private CausalToken parseToken(String encodedToken) {
@@ -278,29 +352,51 @@ public final class CausalContext {
     return parent == null ? MAX_PROCESS_PROOF_COUNT : CausalToken.MAX_PROOF_COUNT;
   }
 
+  /** Returns the proofs for a token, by source. The caller holds the lock of replyProofs. */
+  private List<WriteProof> listNamedProofs() {
+    List<WriteProof> proofs = replyProofs.listProofs();
+    for (WriteProof imported : importedProofs.listProofs()) {
+      if (!replyProofs.impliesProof(imported)) {
+        proofs.add(imported);
+      }
+    }
+    proofs.sort(Comparator.comparing(WriteProof::source));
+    return proofs;
+  }
+
   private void addReplyProof(WriteProof proof) {
+    synchronized (replyProofs) {
+      if (!replyProofs.addProof(proof) && parent == null) {
+        versions.recordDrop();
+      }
+    }
     if (parent != null) {
       parent.addReplyProof(proof);
-    } else {
-      synchronized (proofs) {
-        replyProofs.addProof(proof);
-      }
     }
   }
 
-  private void addProofs(List<WriteProof> added, boolean isComplete, boolean isImport) {
-    synchronized (proofs) {
+  private void addImportedProofs(List<WriteProof> added, boolean isComplete) {
+    synchronized (replyProofs) {
       if (!isComplete) {
-        proofs.markIncomplete();
+        importedProofs.markIncomplete();
       }
       for (WriteProof proof : added) {
-        if (!proofs.addProof(proof) && isImport && parent == null) {
+        if (!replyProofs.impliesProof(proof) && !importedProofs.addProof(proof) && parent == null) {
           overflowProofs.addProof(proof);
         }
       }
     }
     if (parent != null) {
-      parent.addProofs(added, isComplete, isImport);
+      parent.addImportedProofs(added, isComplete);
+    } else if (!isComplete) {
+      versions.recordDrop();
+    }
+  }
+
+  private void recordUnnamedDependency(long version) {
+    unnamedVersion.accumulateAndGet(version, Math::max);
+    if (parent != null) {
+      parent.recordUnnamedDependency(version);
     }
   }
 }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -20,6 +21,8 @@ import java.util.zip.CRC32C;
  *     incomplete token
  * @param unverifiedImports later timestamps that other scopes of the exporter have imported. They
  *     can be forged, so they order the importer's writes only if a service finds them authentic
+ * @param hasUnnamedDependencies the exporter depends on writes that {@code proofs} omit, and that
+ *     no service has logged as a dependency of those. The importer's next write is then untracked
  */
 public record CausalToken(
     UUID clusterId,
@@ -27,12 +30,19 @@ public record CausalToken(
     HybridTimestamp timestamp,
     boolean isComplete,
     List<WriteProof> proofs,
-    List<HybridTimestamp> unverifiedImports) {
+    List<HybridTimestamp> unverifiedImports,
+    boolean hasUnnamedDependencies) {
   /** A context with more proofs exports an incomplete token. */
   public static final int MAX_PROOF_COUNT = 512;
 
   /** Keeps the largest token of a process within an 8 KiB header. */
-  static final int MAX_UNVERIFIED_IMPORT_COUNT = 7;
+  private static final int MAX_UNVERIFIED_IMPORT_COUNT = 7;
+
+  /**
+   * A token with this many unverified imports may have omitted lesser ones. One more entry encodes
+   * {@link #hasUnnamedDependencies}, as an import of {@link HybridTimestamp#ZERO}.
+   */
+  static final int FULL_IMPORT_COUNT = MAX_UNVERIFIED_IMPORT_COUNT - 1;
 
   /**
    * An unverified import is encoded as a repetition of the last proof, which every reader of
@@ -65,13 +75,26 @@ public record CausalToken(
     if (proofs.size() > MAX_PROOF_COUNT) {
       throw new IllegalArgumentException(proofs.size() + " proofs exceed " + MAX_PROOF_COUNT);
     }
-    int importCapacity = Math.min(MAX_UNVERIFIED_IMPORT_COUNT, MAX_PROOF_COUNT - proofs.size());
+    int importCapacity =
+        Math.min(MAX_UNVERIFIED_IMPORT_COUNT, MAX_PROOF_COUNT - proofs.size())
+            - (hasUnnamedDependencies ? 1 : 0);
     if (unverifiedImports.size() > importCapacity) {
       throw new IllegalArgumentException(
           unverifiedImports.size() + " unverified imports exceed " + importCapacity);
     }
     proofs = List.copyOf(proofs);
     unverifiedImports = List.copyOf(unverifiedImports);
+  }
+
+  /** Creates a token whose proofs name every dependency. */
+  public CausalToken(
+      UUID clusterId,
+      int timeline,
+      HybridTimestamp timestamp,
+      boolean isComplete,
+      List<WriteProof> proofs,
+      List<HybridTimestamp> unverifiedImports) {
+    this(clusterId, timeline, timestamp, isComplete, proofs, unverifiedImports, false);
   }
 
   /** Creates a token without unverified imports. */
@@ -112,15 +135,26 @@ public record CausalToken(
    * Returns this token with the greatest of {@code sortedImports} that have a later epoch. The
    * result is incomplete if they do not fit beside the proofs, because it must order its importer.
    */
-  CausalToken attachImports(List<HybridTimestamp> sortedImports) {
+  CausalToken attachImports(List<HybridTimestamp> sortedImports, boolean hasUnnamed) {
     List<HybridTimestamp> imports =
         sortedImports.stream()
-            .skip(Math.max(0, sortedImports.size() - MAX_UNVERIFIED_IMPORT_COUNT))
+            .skip(Math.max(0, sortedImports.size() - FULL_IMPORT_COUNT))
             .filter(imported -> imported.epoch() > timestamp.epoch())
             .toList();
-    return proofs.size() + imports.size() <= MAX_PROOF_COUNT
-        ? new CausalToken(clusterId, timeline, timestamp, isComplete, proofs, imports)
-        : createIncomplete(clusterId, timeline, timestamp, proofs).attachImports(imports);
+    return proofs.size() + imports.size() + (hasUnnamed ? 1 : 0) <= MAX_PROOF_COUNT
+        ? new CausalToken(clusterId, timeline, timestamp, isComplete, proofs, imports, hasUnnamed)
+        : createIncomplete(clusterId, timeline, timestamp, proofs)
+            .attachImports(imports, hasUnnamed);
+  }
+
+  /**
+   * Returns the greatest epoch that an import can have for which this token had no space, or 0.
+   * Forged imports can have taken that space, so the omitted one can be the only authentic import.
+   */
+  long findMaxOmittedEpoch() {
+    return unverifiedImports.size() < FULL_IMPORT_COUNT
+        ? 0
+        : Collections.min(unverifiedImports).epoch();
   }
 
   /**
@@ -135,6 +169,9 @@ public record CausalToken(
   public String encode() {
     List<WriteProof> entries = new ArrayList<>(proofs);
     unverifiedImports.forEach(imported -> entries.add(encodeImport(imported)));
+    if (hasUnnamedDependencies) {
+      entries.add(encodeImport(HybridTimestamp.ZERO));
+    }
     ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + entries.size() * MAX_PROOF_BYTES);
     output
         .put(VERSION)
@@ -238,7 +275,8 @@ public record CausalToken(
         proofs.add(entry);
       }
     }
-    return new CausalToken(clusterId, timeline, timestamp, isComplete, proofs, imports);
+    boolean hasUnnamed = imports.remove(HybridTimestamp.ZERO);
+    return new CausalToken(clusterId, timeline, timestamp, isComplete, proofs, imports, hasUnnamed);
   }
 
   private WriteProof encodeImport(HybridTimestamp imported) {

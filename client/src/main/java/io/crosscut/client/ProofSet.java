@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -22,14 +22,15 @@ final class ProofSet {
   private static final int MAX_COUNT_WITH_RESERVES = 4 * MAX_PROOF_COUNT;
 
   private final Map<String, List<WriteProof>> proofsBySource = new TreeMap<>();
+  private final BiPredicate<WriteProof, WriteProof> implication;
+  private final Runnable additionListener;
   private boolean isComplete = true;
   private int proofCount;
 
-  /** Counts the added proofs. Any thread may read it. */
-  private final AtomicLong version = new AtomicLong();
-
-  long getVersion() {
-    return version.get();
+  /** {@code implication} tells whether its first argument implies its second. */
+  ProofSet(BiPredicate<WriteProof, WriteProof> implication, Runnable additionListener) {
+    this.implication = implication;
+    this.additionListener = additionListener;
   }
 
   boolean isComplete() {
@@ -51,15 +52,22 @@ final class ProofSet {
     isComplete = false;
   }
 
-  /** Returns false if the set is full, and so does not imply {@code added}. */
-  boolean addProof(WriteProof added) {
-    List<WriteProof> proofs = proofsBySource.getOrDefault(added.source(), List.of());
-    for (WriteProof proof : proofs) {
-      if (proof.implies(added)) {
+  boolean impliesProof(WriteProof other) {
+    for (WriteProof proof : proofsBySource.getOrDefault(other.source(), List.of())) {
+      if (implication.test(proof, other)) {
         return true;
       }
     }
-    removeProofs(added.source(), added::implies);
+    return false;
+  }
+
+  /** Returns false if the set is full, and so does not imply {@code added}. */
+  boolean addProof(WriteProof added) {
+    if (impliesProof(added)) {
+      return true;
+    }
+    List<WriteProof> proofs = proofsBySource.getOrDefault(added.source(), List.of());
+    removeProofs(added.source(), known -> implication.test(added, known));
     if (proofCount
         >= (proofs.size() < RESERVED_COUNT_PER_SOURCE
             ? MAX_COUNT_WITH_RESERVES
@@ -69,7 +77,7 @@ final class ProofSet {
     }
     proofsBySource.computeIfAbsent(added.source(), source -> new ArrayList<>()).add(added);
     proofCount++;
-    version.incrementAndGet();
+    additionListener.run();
     return true;
   }
 

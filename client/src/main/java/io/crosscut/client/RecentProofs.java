@@ -4,44 +4,51 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * The greatest imported proof of each connection, for those that no token of a process names.
- * Beyond the limit it drops the least recently imported connection. Thread-safe.
+ * Beyond the limit it removes the least recently imported connection. That is a dropped dependency,
+ * unless a service has logged the proof with a write. Thread-safe.
  */
 final class RecentProofs {
-  private record ConnectionKey(String source, long connectionId) {}
+  private record HistoryKey(String source, int runId, long connectionId) {}
+
+  private record VersionedProof(WriteProof proof, long version) {}
+
+  private final DependencyVersions versions;
+  private final LongSupplier loggedVersion;
 
   /** Guarded by this. */
-  private final Map<ConnectionKey, WriteProof> proofs = new LinkedHashMap<>();
+  private final Map<HistoryKey, VersionedProof> proofs = new LinkedHashMap<>();
 
-  private final AtomicLong version = new AtomicLong();
-
-  /** Returns the number of added proofs that no earlier one implied. */
-  long getVersion() {
-    return version.get();
+  RecentProofs(DependencyVersions versions, LongSupplier loggedVersion) {
+    this.versions = versions;
+    this.loggedVersion = loggedVersion;
   }
 
   synchronized void addProof(WriteProof added) {
-    ConnectionKey key = new ConnectionKey(added.source(), added.connectionId());
-    WriteProof known = proofs.remove(key);
-    if (known != null && known.implies(added)) {
+    HistoryKey key = new HistoryKey(added.source(), added.getRunId(), added.connectionId());
+    VersionedProof known = proofs.remove(key);
+    if (known != null && known.proof().implies(added)) {
       proofs.put(key, known);
       return;
     }
-    proofs.put(key, added);
+    proofs.put(key, new VersionedProof(added, versions.incrementVersion()));
     if (proofs.size() > ProofSet.MAX_PROOF_COUNT) {
-      proofs.remove(proofs.keySet().iterator().next());
+      Map.Entry<HistoryKey, VersionedProof> oldest = proofs.entrySet().iterator().next();
+      if (oldest.getValue().version() > loggedVersion.getAsLong()) {
+        versions.recordDrop();
+      }
+      proofs.remove(oldest.getKey());
     }
-    version.incrementAndGet();
   }
 
   synchronized void removeProofs(Set<WriteProof> removed) {
-    proofs.values().removeIf(removed::contains);
+    proofs.values().removeIf(entry -> removed.contains(entry.proof()));
   }
 
   synchronized List<WriteProof> listProofs() {
-    return List.copyOf(proofs.values());
+    return proofs.values().stream().map(VersionedProof::proof).toList();
   }
 }

@@ -3,14 +3,15 @@ package io.crosscut.client;
 /**
  * Names the writes that a reply can have revealed: those of one source up to a log position.
  *
- * @param fingerprint identifies the log's content up to {@code position}
+ * @param fingerprint identifies the log's content up to {@code position}. Its upper half is the id
+ *     of the service's run that wrote there
  * @param epoch the epoch of the service's clock when it reported {@code position}
  * @param savedEpoch a saved cut with this log's marker, or 0. Every write of this log that the
  *     backup lacks was revealed with a later epoch
  * @param mac authenticates the preceding fields, so that a service can accept the proof as evidence
  *     of lost writes; 0 if the service had no key
  * @param connectionId a random value for the connection that carried the reply. The proofs with one
- *     value are of one history
+ *     value are of one history. The MAC does not cover it
  */
 public record WriteProof(
     String source,
@@ -38,6 +39,18 @@ public record WriteProof(
     return connectionId == other.connectionId
         ? position >= other.position
         : position == other.position && fingerprint == other.fingerprint;
+  }
+
+  /**
+   * Acts like {@link #implies} for an imported proof, whose connection id its sender can have
+   * changed. The MAC covers the run id, which differs after a rollback of the service's disk.
+   */
+  boolean impliesInSameRun(WriteProof other) {
+    return getRunId() == other.getRunId() && implies(other);
+  }
+
+  int getRunId() {
+    return (int) (fingerprint >>> Integer.SIZE);
   }
 
   private static boolean isValidSource(String source) {

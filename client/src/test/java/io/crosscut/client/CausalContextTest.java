@@ -3,7 +3,6 @@ package io.crosscut.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crosscut.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -178,15 +177,15 @@ final class CausalContextTest {
   }
 
   @Test
-  @KnownBug(ids = "KB221", failure = "dependencies of the next write")
-  void fullContextKeepsEveryImportUntilItsNextWrite() {
-    int importCount = 2 * ProofSet.MAX_PROOF_COUNT + 1;
+  void fullContextKeepsEveryImportUntilItsNextWriteOrReportsTheDrop() {
+    int keptCount = 2 * ProofSet.MAX_PROOF_COUNT;
 
-    importConnections(importCount);
+    importConnections(keptCount);
+    assertThat(context.listDependencies().stream().distinct()).hasSize(keptCount);
+    assertThat(context.findDropVersion()).isZero();
 
-    assertThat(context.listDependencies().stream().distinct().count())
-        .as("dependencies of the next write")
-        .isEqualTo(importCount);
+    importConnections(keptCount + 1);
+    assertThat(context.findDropVersion()).isPositive().isEqualTo(context.getProofVersion());
   }
 
   @Test

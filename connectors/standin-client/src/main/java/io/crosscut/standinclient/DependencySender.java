@@ -9,11 +9,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Sends each proof of a process's context once on a connection. Not thread-safe. */
+/**
+ * Sends each proof of a process's context once on a connection, and declares the first write after
+ * a dropped proof untracked. Not thread-safe.
+ */
 final class DependencySender {
   private final CausalContext context;
   private Set<WriteProof> sentProofs = Set.of();
   private long sentVersion;
+  private long sentDropVersion;
 
   DependencySender(CausalContext context) {
     this.context = context;
@@ -23,6 +27,7 @@ final class DependencySender {
   void clearSentProofs() {
     sentProofs = Set.of();
     sentVersion = 0;
+    sentDropVersion = 0;
   }
 
   /** Call it before each write. */
@@ -34,9 +39,12 @@ final class DependencySender {
     List<WriteProof> proofs = context.listDependencies();
     List<WriteProof> changedProofs = new ArrayList<>(proofs);
     changedProofs.removeAll(sentProofs);
-    if (!changedProofs.isEmpty()) {
-      channel.sendFrame(DependencyFrame.encodeRequest(changedProofs));
+    long dropVersion = context.findDropVersion();
+    boolean isUntracked = dropVersion > sentDropVersion;
+    if (!changedProofs.isEmpty() || isUntracked) {
+      channel.sendFrame(DependencyFrame.encodeRequest(changedProofs, isUntracked));
     }
+    sentDropVersion = Math.max(sentDropVersion, dropVersion);
     sentProofs = new HashSet<>(proofs);
     sentVersion = version;
   }

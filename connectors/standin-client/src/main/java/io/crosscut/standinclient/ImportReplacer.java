@@ -40,7 +40,7 @@ record ImportReplacer(
         unused -> {
           Set<String> unreadSources = new HashSet<>(sources);
           replies.listProofs().forEach(proof -> unreadSources.remove(proof.source()));
-          if (sources.isEmpty() || !unreadSources.isEmpty()) {
+          if (!unreadSources.isEmpty()) {
             throw new IllegalStateException("no clock was read of " + unreadSources);
           }
           return replies.getTimestamp();

@@ -16,7 +16,7 @@ final class ReplyObserver {
   private final long connectionId = CONNECTION_IDS.nextLong();
   private final StreamChecksum checksum = new StreamChecksum();
 
-  /** Stays null with a server of release 1.0.0. */
+  /** Null until the first {@link ProofFrame}. */
   private @Nullable WriteProof proof;
 
   /**

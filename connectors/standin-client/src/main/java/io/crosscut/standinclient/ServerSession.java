@@ -18,6 +18,7 @@ import io.crosscut.standinclient.wire.FrameSocket;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.ImportCheck;
+import io.crosscut.standinclient.wire.ImportVerdict;
 import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.ProofFrame;
@@ -78,8 +79,7 @@ final class ServerSession implements Closeable {
   private final CausalContext context;
   private final ImportReplacer importReplacer;
   private final DependencySender dependencySender;
-  private final boolean acceptsEarlierServer;
-  private volatile boolean sendsDependencies;
+  private final SharedLoops.Selector loopSelector;
   private final Duration outageTimeout;
 
   // Guarded by this.
@@ -126,8 +126,8 @@ final class ServerSession implements Closeable {
       CausalContext context,
       ImportReplacer importReplacer,
       Duration outageTimeout,
-      boolean acceptsEarlierServer) {
-    this.acceptsEarlierServer = acceptsEarlierServer;
+      SharedLoops.Selector loopSelector) {
+    this.loopSelector = loopSelector;
     this.streams = streams;
     this.address = address;
     this.context = context;
@@ -189,6 +189,24 @@ final class ServerSession implements Closeable {
               }
               return contained;
             },
+            result));
+    return result;
+  }
+
+  /** Needs no open stream. */
+  CompletableFuture<ImportVerdict> verifyImports(List<HybridTimestamp> imports) {
+    FrameWriter writer =
+        Request.startFrame(Operation.VERIFY_IMPORTS, HybridTimestamp.ZERO, ImportCheck.STREAM);
+    writer.writeList(imports, writer::writeTimestamp);
+    CompletableFuture<ImportVerdict> result = new CompletableFuture<>();
+    enqueueRequest(
+        new PendingRequest<>(
+            0,
+            Operation.VERIFY_IMPORTS,
+            ImportCheck.STREAM,
+            context,
+            writer.toFrame(),
+            ImportVerdict::readFrom,
             result));
     return result;
   }
@@ -294,7 +312,7 @@ final class ServerSession implements Closeable {
   }
 
   private void sendRequestFrame(FrameChannel channel, PendingRequest<?> request) {
-    if (sendsDependencies && request.operation().getKind() == Operation.Kind.WRITE) {
+    if (request.operation().getKind() == Operation.Kind.WRITE) {
       dependencySender.sendChangedProofs(channel);
     }
     channel.sendFrame(request.frame());
@@ -328,7 +346,7 @@ final class ServerSession implements Closeable {
     while (continueIfPending()) {
       try (SocketChannel socket = SocketChannel.open()) {
         completeHandshake(socket.socket());
-        try (FrameChannel channel = new FrameChannel(SharedLoops.selectLoop(), socket)) {
+        try (FrameChannel channel = new FrameChannel(loopSelector.selectLoop(), socket)) {
           serveConnection(channel);
         }
       } catch (StandinException refusedHandshake) {
@@ -564,7 +582,7 @@ final class ServerSession implements Closeable {
         limitTimeout(CONNECT_TIMEOUT_MS));
     socket.setSoTimeout(limitTimeout(READ_TIMEOUT_MS));
     ServiceDirectory directory = streams.getDirectory();
-    Handshake.Acceptance acceptance =
+    long logPosition =
         new Handshake(
                 directory.getClusterId(),
                 directory.getTimeline(),
@@ -573,16 +591,8 @@ final class ServerSession implements Closeable {
                 sentAfterPosition,
                 /* requestsProofs= */ true)
             .performOn(new FrameSocket(socket));
-    if (!acceptance.checksImports() && !acceptsEarlierServer) {
-      throw new StandinException(
-          StandinException.Code.INVALID_REQUEST,
-          "the stand-in runs an earlier release, which cannot order writes after the imports of"
-              + " other scopes; upgrade all standbys and stand-ins, or use the client library of"
-              + " their release");
-    }
-    sendsDependencies = acceptance.checksImports();
     if (!hasWriteToResend()) {
-      sentAfterPosition = acceptance.logPosition();
+      sentAfterPosition = logPosition;
     }
   }
 

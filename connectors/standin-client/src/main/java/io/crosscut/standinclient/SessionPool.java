@@ -16,7 +16,7 @@ final class SessionPool implements Closeable {
   private final StreamTable streams;
   private final CausalContext context;
   private final Duration outageTimeout;
-  private final boolean acceptsEarlierServers;
+  private final ServiceImportVerifier importVerifier;
   private final Map<String, ServerSession> sessionsByStream = new ConcurrentHashMap<>();
   private final Map<InetSocketAddress, ServerSession> sessionsByAddress = new ConcurrentHashMap<>();
   private final Set<ServerSession> dedicatedSessions = ConcurrentHashMap.newKeySet();
@@ -25,14 +25,10 @@ final class SessionPool implements Closeable {
   private final TransactionWindows transactionWindows = new TransactionWindows();
   private volatile boolean isClosed;
 
-  SessionPool(
-      ServiceDirectory directory,
-      CausalContext context,
-      Duration outageTimeout,
-      boolean acceptsEarlierServers) {
-    this.acceptsEarlierServers = acceptsEarlierServers;
+  SessionPool(ServiceDirectory directory, Duration outageTimeout) {
     streams = new StreamTable(directory);
-    this.context = context;
+    importVerifier = new ServiceImportVerifier(streams, outageTimeout);
+    context = new CausalContext(directory.getClusterId(), directory.getTimeline(), importVerifier);
     this.outageTimeout = outageTimeout;
     importReplacer = new ImportReplacer(directory, context, sessionsByAddress.values());
     updateDirectory(directory);
@@ -50,6 +46,10 @@ final class SessionPool implements Closeable {
           sessionsByAddress.computeIfAbsent(extended.getAddress(stream), this::createSession));
     }
     streams.setDirectory(extended);
+  }
+
+  CausalContext getContext() {
+    return context;
   }
 
   ServiceDirectory getDirectory() {
@@ -85,7 +85,7 @@ final class SessionPool implements Closeable {
 
   private ServerSession createSession(InetSocketAddress address) {
     return new ServerSession(
-        streams, address, context, importReplacer, outageTimeout, acceptsEarlierServers);
+        streams, address, context, importReplacer, outageTimeout, SharedLoops::selectLoop);
   }
 
   @Override
@@ -94,6 +94,7 @@ final class SessionPool implements Closeable {
       isClosed = true;
     }
     refresher.close();
+    importVerifier.close();
     sessionsByStream.values().forEach(ServerSession::close);
     dedicatedSessions.forEach(this::closeDedicatedSession);
   }

@@ -33,24 +33,9 @@ public final class StandinClient implements Closeable {
    * @param outageTimeout how long a server may be unreachable before its requests fail
    */
   public StandinClient(ServiceDirectory directory, Duration outageTimeout) {
-    this(directory, outageTimeout, /* acceptsEarlierServers= */ false);
-  }
-
-  /**
-   * Creates the client with which a server resolves transfers. It has no scopes, so it can also use
-   * servers that an upgrade has not reached. Applications must not use it.
-   */
-  public static StandinClient createForRecovery(ServiceDirectory directory) {
-    return new StandinClient(directory, DEFAULT_OUTAGE_TIMEOUT, /* acceptsEarlierServers= */ true);
-  }
-
-  private StandinClient(
-      ServiceDirectory directory, Duration outageTimeout, boolean acceptsEarlierServers) {
-    CausalContext context = new CausalContext(directory.getClusterId(), directory.getTimeline());
+    SessionPool sessions = new SessionPool(directory, outageTimeout);
     isScope = false;
-    transport =
-        new Transport(
-            new SessionPool(directory, context, outageTimeout, acceptsEarlierServers), context);
+    transport = new Transport(sessions, sessions.getContext());
     database = new DatabaseClient(transport);
     queue = new QueueClient(transport);
     objectStore = new ObjectStoreClient(transport);

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two-phase commit with presumed abort. The first shard is the decision shard, and is prepared
@@ -28,7 +29,9 @@ import java.util.function.Function;
  * a lease that is long enough.
  */
 public final class TransactionDriver {
-  private record Decision(boolean isCommitted, WriteResult record) {}
+  /** {@code requestTimestamp} was the context's before the decision was requested. */
+  private record Decision(
+      boolean isCommitted, WriteResult record, HybridTimestamp requestTimestamp) {}
 
   private static final int MAX_ATTEMPTS = 10;
   private static final int LEASE_FACTOR = 3;
@@ -43,13 +46,14 @@ public final class TransactionDriver {
   public CompletableFuture<Void> resolveInDoubt(UUID transactionId, int decisionShard, int shard) {
     return decideOutcome(transactionId, decisionShard, false, List.of())
         .thenCompose(
-            decision -> resolvePrepares(transactionId, List.of(shard), decision.isCommitted()));
+            decision ->
+                resolvePrepares(transactionId, List.of(shard), decision.isCommitted(), null));
   }
 
   /** Commits a decided transaction on {@code otherShards}, then deletes its decision. */
   public CompletableFuture<Void> finishCommit(
       UUID transactionId, int decisionShard, List<Integer> otherShards) {
-    return resolvePrepares(transactionId, otherShards, true)
+    return resolvePrepares(transactionId, otherShards, true, null)
         .thenCompose(resolved -> deleteDecision(transactionId, decisionShard));
   }
 
@@ -118,11 +122,12 @@ public final class TransactionDriver {
         .thenCompose(
             decision -> {
               if (decision.isCommitted()) {
-                return commitTransaction(id, decisionShard, otherShards)
+                return commitTransaction(
+                        id, decisionShard, otherShards, decision.requestTimestamp())
                     .thenApply(committed -> decision.record());
               }
               // A server presumed this driver dead and aborted the transaction.
-              return resolvePrepares(id, otherShards, false)
+              return resolvePrepares(id, otherShards, false, null)
                   .thenCompose(
                       aborted -> {
                         if (attempt == MAX_ATTEMPTS) {
@@ -146,8 +151,8 @@ public final class TransactionDriver {
 
   /** Never fails: the decision is durable, and its shard repeats any step that is lost here. */
   private CompletableFuture<Void> commitTransaction(
-      UUID id, int decisionShard, List<Integer> otherShards) {
-    return resolvePrepares(id, otherShards, true)
+      UUID id, int decisionShard, List<Integer> otherShards, HybridTimestamp lockTimestamp) {
+    return resolvePrepares(id, otherShards, true, lockTimestamp)
         .thenRun(
             () -> {
               CompletableFuture<Void> unused = deleteDecision(id, decisionShard);
@@ -164,7 +169,7 @@ public final class TransactionDriver {
     return sendToShards(
         shards,
         shard -> {
-          CompletableFuture<Void> abort = resolvePrepares(id, List.of(shard), false);
+          CompletableFuture<Void> abort = resolvePrepares(id, List.of(shard), false, null);
           return preparedShards.contains(shard) ? abort : CompletableFuture.allOf();
         });
   }
@@ -172,6 +177,7 @@ public final class TransactionDriver {
   private CompletableFuture<Decision> decideOutcome(
       UUID id, int decisionShard, boolean requestsCommit, List<Integer> otherShards) {
     String stream = getStream(decisionShard);
+    HybridTimestamp requestTimestamp = transport.context().getTimestamp();
     return transport.sendRequest(
         Operation.DECIDE,
         stream,
@@ -182,19 +188,27 @@ public final class TransactionDriver {
                 .writeList(otherShards, arguments::writeInt),
         reply -> {
           WriteResult record = new WriteResult(stream, reply.readLong());
-          return new Decision(reply.readLong() != 0, record);
+          return new Decision(reply.readLong() != 0, record, requestTimestamp);
         });
   }
 
   private CompletableFuture<Void> resolvePrepares(
-      UUID id, List<Integer> shards, boolean isCommitted) {
+      UUID id, List<Integer> shards, boolean isCommitted, @Nullable HybridTimestamp lockTimestamp) {
     return sendToShards(
         shards,
         shard ->
             transport.sendWrite(
                 Operation.RESOLVE,
                 getStream(shard),
-                arguments -> arguments.writeUuid(id).writeBoolean(isCommitted)));
+                arguments -> {
+                  arguments
+                      .writeUuid(id)
+                      .writeBoolean(isCommitted)
+                      .writeBoolean(lockTimestamp != null);
+                  if (lockTimestamp != null) {
+                    arguments.writeTimestamp(lockTimestamp);
+                  }
+                }));
   }
 
   private CompletableFuture<Void> deleteDecision(UUID id, int decisionShard) {

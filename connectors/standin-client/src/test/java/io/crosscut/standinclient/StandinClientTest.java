@@ -9,6 +9,7 @@ import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
 import io.crosscut.standinclient.StandinException.Code;
+import io.crosscut.standinclient.wire.DependencyFrame;
 import io.crosscut.standinclient.wire.FrameSocket;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
@@ -80,24 +81,7 @@ final class StandinClientTest {
   }
 
   @Test
-  void recoveryClientWritesToAServerWithoutImportChecks() throws Exception {
-    try (StandinClient client = StandinClient.createForRecovery(directory)) {
-      CompletableFuture<WriteResult> write = client.getDatabase().put(0, "a", new byte[1]);
-      try (FrameSocket connection = acceptConnection()) {
-        assertThat(Handshake.decode(connection.readFrame()).requestsProofs()).isTrue();
-        connection.sendFrames(
-            List.of(
-                Reply.finishFrame(
-                    Reply.startSuccess(0).writeLong(LOG_POSITION), HybridTimestamp.ZERO)));
-
-        assertThatCode(connection::readFrame).doesNotThrowAnyException();
-        assertThat(write).isNotDone();
-      }
-    }
-  }
-
-  @Test
-  void sendsNoRequestToAServerWithoutImportChecks() throws Exception {
+  void sendsNoRequestToAServerOfAnEarlierRelease() throws Exception {
     try (StandinClient client = new StandinClient(directory)) {
       CompletableFuture<WriteResult> write = client.getDatabase().put(0, "a", new byte[1]);
       try (FrameSocket connection = acceptConnection()) {
@@ -105,7 +89,8 @@ final class StandinClientTest {
         connection.sendFrames(
             List.of(
                 Reply.finishFrame(
-                    Reply.startSuccess(0).writeLong(LOG_POSITION), HybridTimestamp.ZERO)));
+                    Reply.startSuccess(0).writeLong(LOG_POSITION).writeBoolean(true),
+                    HybridTimestamp.ZERO)));
 
         assertThatThrownBy(connection::readFrame).isInstanceOf(IOException.class);
         assertThatThrownBy(write::join).hasMessageContaining("upgrade all standbys and stand-ins");
@@ -124,8 +109,8 @@ final class StandinClientTest {
       try (FrameSocket connection = acceptConnection()) {
         handshake = answerHandshake(connection);
         answerOpenStream(connection, Reply::startSuccess);
-        assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(2);
-        assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(3);
+        assertThat(readRequest(connection).sequence()).isEqualTo(2);
+        assertThat(readRequest(connection).sequence()).isEqualTo(3);
         connection.sendFrames(
             List.of(Reply.finishFrame(Reply.startSuccess(2).writeLong(99).writeLong(0), clock)));
         assertThat(first.join()).isEqualTo(new WriteResult("db/0", 99));
@@ -142,8 +127,8 @@ final class StandinClientTest {
                     4,
                     LOG_POSITION,
                     /* requestsProofs= */ true));
-        assertThat(Request.decode(connection.readFrame()).sequence()).isEqualTo(3);
-        Request request = Request.decode(connection.readFrame());
+        assertThat(readRequest(connection).sequence()).isEqualTo(3);
+        Request request = readRequest(connection);
         assertThat(request.firstPendingSequence()).isEqualTo(3);
         assertThat(request.token()).isEqualTo(clock);
         assertThat(List.of(second, third)).noneMatch(Future::isDone);
@@ -170,8 +155,7 @@ final class StandinClientTest {
     try (StandinClient client = createClientWithProof(Duration.ofMinutes(1));
         FrameSocket connection = acceptConnection()) {
       answerHandshake(connection);
-      assertThat(Request.decode(connection.readFrame()).stream())
-          .isEqualTo(ProofFrame.CHECK_STREAM);
+      assertThat(readRequest(connection).stream()).isEqualTo(ProofFrame.CHECK_STREAM);
 
       assertThat(
               IntStream.range(0, Limits.MAX_PENDING_REQUESTS)
@@ -226,7 +210,7 @@ final class StandinClientTest {
       try (FrameSocket connection = acceptConnection()) {
         answerHandshake(connection);
         answerOpenStream(connection, Reply::startSuccess);
-        FrameWriter object = Reply.startSuccess(Request.decode(connection.readFrame()).sequence());
+        FrameWriter object = Reply.startSuccess(readRequest(connection).sequence());
         object.writeBoolean(true).writeBoolean(true).writeUuid(new UUID(1, 1));
         object.writeLong(2 << 20).writeValue(new byte[32]);
         connection.sendFrames(List.of(Reply.finishFrame(object, HybridTimestamp.ZERO)));
@@ -309,7 +293,7 @@ final class StandinClientTest {
         for (int round = 0; round < 2; round++) {
           answerOpenStream(connection, Reply::startSuccess);
           for (String key : List.of("0", "1", "2")) {
-            Request request = Request.decode(connection.readFrame());
+            Request request = readRequest(connection);
             assertThat(request.arguments().readKey()).isEqualTo(key);
             FrameWriter refusal =
                 Reply.startFailure(
@@ -339,10 +323,16 @@ final class StandinClientTest {
 
   private static void answerOpenStream(
       FrameSocket connection, Function<Long, FrameWriter> replyFactory) throws IOException {
-    Request request = Request.decode(connection.readFrame());
+    Request request = readRequest(connection);
     assertThat(request.operation()).isEqualTo(Operation.OPEN_STREAM);
     connection.sendFrames(
         List.of(Reply.finishFrame(replyFactory.apply(request.sequence()), HybridTimestamp.ZERO)));
+  }
+
+  /** Skips the frames that declare a write untracked, which follow replies without a proof. */
+  private static Request readRequest(FrameSocket connection) throws IOException {
+    Request request = Request.decode(connection.readFrame());
+    return request.stream().equals(DependencyFrame.STREAM) ? readRequest(connection) : request;
   }
 
   private FrameSocket acceptConnection() throws IOException {
@@ -354,10 +344,7 @@ final class StandinClientTest {
   private static Handshake answerHandshake(FrameSocket connection) throws IOException {
     Handshake handshake = Handshake.decode(connection.readFrame());
     connection.sendFrames(
-        List.of(
-            Reply.finishFrame(
-                Reply.startSuccess(0).writeLong(LOG_POSITION).writeBoolean(true),
-                HybridTimestamp.ZERO)));
+        List.of(Reply.finishFrame(Handshake.startAcceptance(LOG_POSITION), HybridTimestamp.ZERO)));
     return handshake;
   }
 }

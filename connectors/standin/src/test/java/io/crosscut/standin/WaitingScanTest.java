@@ -3,10 +3,11 @@ package io.crosscut.standin;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.client.HybridTimestamp;
 import io.crosscut.standinclient.DatabaseClient;
 import io.crosscut.standinclient.Page;
 import io.crosscut.standinclient.Row;
+import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.Reply;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,10 +25,18 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The decision shard's server is down, so only {@link #driver} resolves a transfer. */
 @Timeout(120)
 final class WaitingScanTest {
+  /** Who commits a transfer, which decides whether the request has a lock timestamp. */
+  enum Committer {
+    DRIVER,
+    RECOVERING_SERVER,
+    DRIVER_OF_RELEASE_2
+  }
+
   @TempDir Path directory;
   private TestCluster cluster;
   private DatabaseClient database;
@@ -45,21 +55,23 @@ final class WaitingScanTest {
     cluster.close();
   }
 
-  @Test
-  void scanReturnsNoWriteWithoutTheTransferThatItDependsOn() throws IOException {
+  @ParameterizedTest
+  @EnumSource
+  void scanReturnsNoWriteWithoutTheTransferThatItDependsOn(Committer committer) throws IOException {
     UUID earlierId = UUID.randomUUID();
     UUID laterId = UUID.randomUUID();
     driver.prepareRow(++sequence, earlierId, 2, "earlier");
     CompletableFuture<Page<Row>> scan = startScan("", 9);
     driver.prepareRow(++sequence, laterId, 3, "debit");
     driver.prepareRow(++sequence, laterId, 2, "credit");
-    resolvePrepare(laterId, 3, true);
+    HybridTimestamp lockTimestamp = readServerClock();
+    commitPrepare(laterId, 3, committer, lockTimestamp);
     database.put(2, "receipt", database.get(3, "debit").join().orElseThrow()).join();
 
     resolvePrepare(earlierId, 2, true);
     // A correct scan may wait for the later transfer too.
     scan.thenApply(_ -> true).completeOnTimeout(false, 1, SECONDS).join();
-    resolvePrepare(laterId, 2, true);
+    commitPrepare(laterId, 2, committer, lockTimestamp);
 
     assertThat(scan.join().entries().stream().map(Row::key).toList())
         .as("keys of a scan that has waited")
@@ -131,17 +143,44 @@ final class WaitingScanTest {
 
   @Test
   void scanOfTheDecisionShardReturnsNoTransferWithoutAnEarlierWrite() throws IOException {
-    assertScanOrdersWriteBeforeTransfer(2);
+    assertScanOrdersWriteBeforeTransfer(2, Committer.DRIVER_OF_RELEASE_2);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DRIVER", "RECOVERING_SERVER"})
+  void scanOfAnotherShardReturnsNoTransferWithoutAnEarlierWrite(Committer committer)
+      throws IOException {
+    assertScanOrdersWriteBeforeTransfer(0, committer);
+  }
+
+  /** The transfer's last prepare waits for the server of shard 0. */
   @Test
-  @KnownBug(ids = "KB302", failure = "keys of a scan during a write and a later decision")
-  void scanOfAnotherShardReturnsNoTransferWithoutAnEarlierWrite() throws IOException {
-    assertScanOrdersWriteBeforeTransfer(0);
+  void scanReturnsNoTransferOfTheClientLibraryWithoutAnEarlierWrite() throws Exception {
+    UUID earlierId = prepareRows(new byte[1], "earlier");
+    CompletableFuture<Page<Row>> scan = startScan("", 9);
+    database.get(3, "absent").join();
+    CompletableFuture<?> transfer =
+        database.insertAtomically(
+            List.of(
+                new Row(3, "first", new byte[1]),
+                new Row(2, "later", new byte[1]),
+                new Row(0, "last", new byte[1])));
+    TestCluster.waitUntil(
+        () -> database.delete(2, "later").handle((_, conflict) -> conflict != null).join());
+    resolvePrepare(earlierId, 2, true);
+    // The scan takes its snapshot meanwhile.
+    assertThat(scan).failsWithin(Duration.ofMillis(300));
+
+    database.put(2, "write", new byte[1]).join();
+    cluster.startServers("db-0");
+
+    transfer.join();
+    assertHasNoTransferWithoutTheWrite(scan.join());
   }
 
   /** A delete after the write can let the transfer prepare its last shard. */
-  private void assertScanOrdersWriteBeforeTransfer(int decisionShard) throws IOException {
+  private void assertScanOrdersWriteBeforeTransfer(int decisionShard, Committer committer)
+      throws IOException {
     UUID earlierId = prepareRows(new byte[1], "earlier");
     CompletableFuture<Page<Row>> scan = startScan("", 9);
     UUID laterId = prepareRows(decisionShard, new byte[1], "later");
@@ -150,9 +189,13 @@ final class WaitingScanTest {
     scan.thenApply(_ -> true).completeOnTimeout(false, 2, SECONDS).join();
 
     database.put(2, "write", new byte[1]).join();
-    resolvePrepare(laterId, 2, true);
+    commitPrepare(laterId, 2, committer, readServerClock());
 
-    assertThat(scan.join().entries().stream().map(Row::key).toList())
+    assertHasNoTransferWithoutTheWrite(scan.join());
+  }
+
+  private static void assertHasNoTransferWithoutTheWrite(Page<Row> page) {
+    assertThat(page.entries().stream().map(Row::key).toList())
         .as("keys of a scan during a write and a later decision")
         .isIn(
             List.of("earlier"), List.of("earlier", "write"), List.of("earlier", "later", "write"));
@@ -185,13 +228,35 @@ final class WaitingScanTest {
     return scan;
   }
 
+  private HybridTimestamp readServerClock() throws IOException {
+    return driver
+        .sendRequest(
+            ++sequence, Operation.GET_ROW, "db/2", arguments -> arguments.writeKey("absent"))
+        .clock();
+  }
+
+  private void commitPrepare(UUID id, int shard, Committer committer, HybridTimestamp lockTimestamp)
+      throws IOException {
+    sendResolution(
+        shard,
+        arguments -> {
+          arguments.writeUuid(id).writeBoolean(true);
+          switch (committer) {
+            case DRIVER -> arguments.writeBoolean(true).writeTimestamp(lockTimestamp);
+            case RECOVERING_SERVER -> arguments.writeBoolean(false);
+            case DRIVER_OF_RELEASE_2 -> {}
+          }
+        });
+  }
+
   private void resolvePrepare(UUID id, int shard, boolean isCommitted) throws IOException {
+    sendResolution(shard, arguments -> arguments.writeUuid(id).writeBoolean(isCommitted));
+  }
+
+  private void sendResolution(int shard, Consumer<FrameWriter> argumentWriter) throws IOException {
     Reply reply =
         driver.sendRequest(
-            ++sequence,
-            Operation.RESOLVE,
-            database.getStream(shard),
-            arguments -> arguments.writeUuid(id).writeBoolean(isCommitted));
+            ++sequence, Operation.RESOLVE, database.getStream(shard), argumentWriter);
     assertThat(reply.failure()).isNull();
   }
 }

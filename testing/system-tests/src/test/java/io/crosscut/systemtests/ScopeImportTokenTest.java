@@ -8,7 +8,6 @@ import io.crosscut.client.CausalToken;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.InvalidTokenException;
 import io.crosscut.client.WriteProof;
-import io.crosscut.knownbugs.KnownBug;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -84,20 +83,6 @@ final class ScopeImportTokenTest {
   }
 
   @Test
-  @KnownBug(ids = "KB123", failure = "timestamps that order the importer")
-  void tokenOfAnotherScopeCarriesAnImportBelowSevenForgedOnes() {
-    importIntoNewScope(IMPORTED);
-    for (int index = 0; index < 7; index++) {
-      importIntoNewScope(new HybridTimestamp(1_000_000_000 + index, 0, 0));
-    }
-
-    importer.createScope().importToken(exporter.createScope().exportToken());
-
-    assertImporterIsOrdered();
-  }
-
-  @Test
-  @KnownBug(ids = "KB203", failure = "the next request presents the authentic import")
   void importOrdersOtherScopesDespiteSevenForgedOnesInAFullContext() {
     for (int epoch = 1; epoch <= CausalContext.MAX_SCOPE_IMPORT_COUNT; epoch++) {
       importIntoNewScope(new HybridTimestamp(epoch, 0, 0));

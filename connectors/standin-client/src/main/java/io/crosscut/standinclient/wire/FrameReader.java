@@ -80,6 +80,11 @@ public final class FrameReader {
     return requireBytes(Long.BYTES).getLong();
   }
 
+  /** Returns the next long without consuming it. */
+  public long peekLong() {
+    return requireBytes(Long.BYTES).getLong(buffer.position());
+  }
+
   public UUID readUuid() {
     return new UUID(readLong(), readLong());
   }

@@ -14,8 +14,7 @@ import java.util.UUID;
  * @param lastSentSequence the requests up to it may have been sent on an earlier connection
  * @param sentAfterPosition a position that the server's log had reached before any unanswered one
  *     of those writes was sent
- * @param requestsProofs the client reads {@link ProofFrame}s and {@link StreamChecksum}s. Release
- *     1.0.0 neither sends nor reads this field
+ * @param requestsProofs the client reads {@link ProofFrame}s and {@link StreamChecksum}s
  * @param marksUntrackedWrites the client's {@link DependencyFrame}s name each dependency, or say
  *     that one is missing. Otherwise every write of the connection is untracked (rule 22)
  */
@@ -28,6 +27,9 @@ public record Handshake(
     boolean requestsProofs,
     boolean marksUntrackedWrites) {
   private static final int MAGIC_AND_VERSION = 0x58534901;
+
+  /** Release 2.0.0 sends 1, and its clients accept any value but 0. Earlier servers send none. */
+  private static final int SERVER_VERSION = 2;
 
   /** Creates a handshake that marks untracked writes if it {@code requestsProofs}. */
   public Handshake(
@@ -71,15 +73,17 @@ public record Handshake(
         .toFrame();
   }
 
-  /**
-   * A server's answer to a handshake.
-   *
-   * @param checksImports the server supports {@link ImportCheck} and {@link DependencyFrame}
-   */
-  public record Acceptance(long logPosition, boolean checksImports) {}
+  /** Starts the answer of a server that accepts a handshake. */
+  public static FrameWriter startAcceptance(long logPosition) {
+    return Reply.startSuccess(0).writeLong(logPosition).writeByte(SERVER_VERSION);
+  }
 
-  /** Sends this handshake, or throws the {@link StandinException} of a server that refuses it. */
-  public Acceptance performOn(FrameSocket socket) throws IOException {
+  /**
+   * Sends this handshake, and returns the position of the server's log.
+   *
+   * @throws StandinException if the server refuses it, or is of an earlier release
+   */
+  public long performOn(FrameSocket socket) throws IOException {
     socket.sendFrames(List.of(encode()));
     Reply reply = Reply.decode(socket.readFrame());
     StandinException refusal = reply.failure();
@@ -87,7 +91,13 @@ public record Handshake(
       throw refusal;
     }
     long position = reply.fields().readLong();
-    return new Acceptance(position, reply.fields().hasRemaining() && reply.fields().readBoolean());
+    if (!reply.fields().hasRemaining() || reply.fields().readByte() < SERVER_VERSION) {
+      throw new StandinException(
+          StandinException.Code.INVALID_REQUEST,
+          "the stand-in runs an earlier release than this client library; upgrade all standbys and"
+              + " stand-ins, or use the client library of their release");
+    }
+    return position;
   }
 
   public static Handshake decode(FrameReader frame) {
@@ -95,13 +105,23 @@ public record Handshake(
       throw new IllegalArgumentException(
           "the client does not use version 1 of the stand-in protocol");
     }
+    UUID clusterId = frame.readUuid();
+    int timeline = frame.readInt();
+    long sessionId = frame.readLong();
+    long lastSentSequence = frame.readLong();
+    long sentAfterPosition = frame.readLong();
+    if (!frame.hasRemaining()) {
+      throw new IllegalArgumentException(
+          "the client library is of release 1.0.0, whose writes name no dependency; upgrade it to"
+              + " 2.0.0 or later");
+    }
     return new Handshake(
-        frame.readUuid(),
-        frame.readInt(),
-        frame.readLong(),
-        frame.readLong(),
-        frame.readLong(),
-        frame.hasRemaining() && frame.readBoolean(),
+        clusterId,
+        timeline,
+        sessionId,
+        lastSentSequence,
+        sentAfterPosition,
+        frame.readBoolean(),
         frame.hasRemaining() && frame.readBoolean());
   }
 }

@@ -14,9 +14,7 @@ public final class ImportCheck {
   /** The sequence of every such request. It is not resent, because each connection has its own. */
   public static final long SEQUENCE = -2;
 
-  /**
-   * The request is an {@link Operation#OPEN_STREAM} of this name, which an older server refuses.
-   */
+  /** The request is an {@link Operation#OPEN_STREAM} of this name. */
   public static final String STREAM = "/imports";
 
   private ImportCheck() {}
@@ -32,6 +30,13 @@ public final class ImportCheck {
   public static FrameWriter startReply(List<HybridTimestamp> imports, HybridTimestamp verified) {
     FrameWriter writer = Reply.startSuccess(SEQUENCE);
     return writer.writeList(imports, writer::writeTimestamp).writeTimestamp(verified);
+  }
+
+  /** Reads the arguments of {@link Operation#VERIFY_IMPORTS}, which also has a new token's. */
+  public static List<HybridTimestamp> readImportsToVerify(FrameReader arguments) {
+    List<HybridTimestamp> imports = arguments.readList(arguments::readTimestamp);
+    Limits.checkRange("import count", imports.size(), 1, 2 * CausalContext.MAX_SCOPE_IMPORT_COUNT);
+    return imports;
   }
 
   /** Reads the first field of the request or the reply. */

@@ -23,7 +23,10 @@ public enum Operation {
   PREPARE(Kind.WRITE),
   /** Transaction id, requests commit, list of other shards. The result is 1 if it is committed. */
   DECIDE(Kind.WRITE),
-  /** Transaction id, is committed. */
+  /**
+   * Transaction id, is committed, has lock timestamp, lock timestamp. That follows every prepare
+   * and precedes the decision. Only the driver knows it, and release 2.0.0 omits both fields.
+   */
   RESOLVE(Kind.WRITE),
   /** Transaction id. */
   DELETE_DECISION(Kind.WRITE),
@@ -57,7 +60,9 @@ public enum Operation {
    * The hashed stream count of the stream's group: nothing. Precedes a client's first request. See
    * also {@link ProofFrame#CHECK_STREAM}.
    */
-  OPEN_STREAM(Kind.CONTROL);
+  OPEN_STREAM(Kind.CONTROL),
+  /** List of timestamps: an {@link ImportVerdict}. It names no stream. */
+  VERIFY_IMPORTS(Kind.CONTROL);
 
   /** How a server schedules an operation. */
   public enum Kind {

@@ -11,8 +11,7 @@ public final class ProofFrame {
 
   /**
    * {@link Operation#OPEN_STREAM} of this stream checks proofs. The arguments are a list of proofs,
-   * and the reply has for each whether the log contains it. Release 1.0.0 refuses the stream, but
-   * would close the connection for a new operation.
+   * and the reply has for each whether the log contains it.
    */
   public static final String CHECK_STREAM = "";
 

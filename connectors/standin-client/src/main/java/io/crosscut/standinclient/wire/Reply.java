@@ -19,14 +19,14 @@ public record Reply(
     long sequence, HybridTimestamp clock, @Nullable StandinException failure, FrameReader fields) {
   /**
    * The sequence of a reply without fields, which shows that a server is working on a request that
-   * takes long. Clients that request proofs get it, and earlier releases ignore it.
+   * takes long. Clients that request proofs get it.
    */
   public static final long HEARTBEAT_SEQUENCE = -4;
 
   /**
    * The refusal of a write whose {@code token} is forged.
    *
-   * @param sources the names of all sources of the cluster; empty from a server that omits them
+   * @param sources the names of all sources of the cluster
    */
   public record TokenRefusal(HybridTimestamp token, List<String> sources) {}
 
@@ -44,7 +44,7 @@ public record Reply(
         .writeValue(String.valueOf(failure.getMessage()).getBytes(UTF_8));
   }
 
-  /** Starts a failure with the fields of a {@link TokenRefusal}. Version 1.0.0 ignores them. */
+  /** Starts a failure with the fields of a {@link TokenRefusal}. */
   public static FrameWriter startTokenRefusal(Request request, List<String> sources) {
     FrameWriter writer =
         startFailure(
@@ -63,9 +63,7 @@ public record Reply(
   /** Returns the fields of {@link #startTokenRefusal}, or null for another reply. Call it once. */
   public @Nullable TokenRefusal readTokenRefusal() {
     return failure != null && fields.hasRemaining()
-        ? new TokenRefusal(
-            fields.readTimestamp(),
-            fields.hasRemaining() ? fields.readList(fields::readKey) : List.of())
+        ? new TokenRefusal(fields.readTimestamp(), fields.readList(fields::readKey))
         : null;
   }
 

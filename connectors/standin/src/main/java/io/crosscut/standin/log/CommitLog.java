@@ -299,12 +299,8 @@ public final class CommitLog implements Closeable {
       throw new IllegalStateException("the log is sealed; call tryBeginWrites before appendRecord");
     }
     token = token.raiseToEpoch(blockDependencies.getGreatestEpoch());
-    HybridTimestamp boundedToken =
-        token.physicalMicros() > MAX_TOKEN_MICROS
-            ? new HybridTimestamp(token.epoch(), MAX_TOKEN_MICROS, 0)
-            : token;
     HybridTimestamp timestamp =
-        HybridTimestamp.max(lastTimestamp, boundedToken)
+        HybridTimestamp.max(lastTimestamp, limitPhysicalTime(token))
             .raiseToEpoch(control.load(Field.OPEN_EPOCH))
             .computeSuccessor(groupWallMicros);
     if (timestamp.epoch() != lastTimestamp.epoch() || openBlock.getSize() >= TARGET_BLOCK_BYTES) {
@@ -318,6 +314,13 @@ public final class CommitLog implements Closeable {
     LogBlock.writeRecord(openBlock, streamIndex, lastTimestamp, request, result, mutations);
     blockDependencies.attachToRecord();
     return log.getEndPosition() + openBlock.getSize();
+  }
+
+  /** Returns the timestamp that a record follows if its request carries {@code token}. */
+  public static HybridTimestamp limitPhysicalTime(HybridTimestamp token) {
+    return token.physicalMicros() > MAX_TOKEN_MICROS
+        ? new HybridTimestamp(token.epoch(), MAX_TOKEN_MICROS, 0)
+        : token;
   }
 
   /** Makes the appended records durable without publishing them: the first step of a commit. */

@@ -16,6 +16,7 @@ import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.FrameWriter;
 import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.ImportCheck;
+import io.crosscut.standinclient.wire.ImportVerdict;
 import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
@@ -95,10 +96,7 @@ final class ClientConnection {
         reads;
         receiver) {
       try {
-        FrameWriter acceptance =
-            Reply.startSuccess(0).writeLong(server.log().getCheckpoint().position());
-        // Announces support for ImportCheck.
-        acceptance.writeBoolean(true);
+        FrameWriter acceptance = Handshake.startAcceptance(server.log().getCheckpoint().position());
         socket.queueFrame(Reply.finishFrame(acceptance, server.log().readClock()));
         socket.flushFrames();
         while (true) {
@@ -154,6 +152,11 @@ final class ClientConnection {
         if (DependencyFrame.readUntrackedMark(request.arguments())) {
           dependencies.markIncomplete();
         }
+        return;
+      }
+      if (request.operation() == Operation.VERIFY_IMPORTS) {
+        ImportVerdict verdict = createVerdict(ImportCheck.readImportsToVerify(request.arguments()));
+        sendReplies(List.of(verdict.writeTo(Reply.startSuccess(request.sequence()))));
         return;
       }
       Integer streamIndex = server.streamIndexes().get(request.stream());
@@ -235,33 +238,50 @@ final class ClientConnection {
     sendReplies(List.of(Reply.startSuccess(request.sequence())));
   }
 
-  /**
-   * Sends no verdict on an epoch that it cannot verify, because the client would put an approved
-   * epoch into the requests of all scopes.
-   */
   private void checkImports(List<HybridTimestamp> imports) {
     pendingImports = imports;
-    long reachedEpoch = server.log().readClock().epoch();
-    if (server.log().isKeyEnforced()
-        || imports.stream().allMatch(timestamp -> timestamp.epoch() <= reachedEpoch)) {
+    if (canVerifyImports(imports)) {
       sendReplies(List.of(ImportCheck.startReply(imports, verifyPendingImports())));
     }
   }
 
+  private ImportVerdict createVerdict(List<HybridTimestamp> imports) {
+    boolean canVerify = canVerifyImports(imports);
+    return new ImportVerdict(
+        canVerify ? coverImports(imports) : server.log().readClock(),
+        canVerify,
+        server.sourceNames().get());
+  }
+
+  /**
+   * An epoch that this service cannot verify gets no verdict, because the client would put an
+   * approved epoch into the requests of all scopes.
+   */
+  private boolean canVerifyImports(List<HybridTimestamp> imports) {
+    long reachedEpoch = server.log().readClock().epoch();
+    return server.log().isKeyEnforced()
+        || imports.stream().allMatch(timestamp -> timestamp.epoch() <= reachedEpoch);
+  }
+
   /** Returns a timestamp that covers the accepted imports, and orders later writes after it. */
   private HybridTimestamp verifyPendingImports() {
-    HybridTimestamp accepted =
-        pendingImports.stream()
-            .filter(server.log()::verifyToken)
-            .reduce(HybridTimestamp.ZERO, HybridTimestamp::max);
+    HybridTimestamp verified = coverImports(pendingImports);
     pendingImports = List.of();
-    // The MAC of an epoch that the service has reached was not verified, so the clock replaces it.
-    HybridTimestamp clock = server.log().readClock();
-    HybridTimestamp verified = accepted.epoch() > clock.epoch() ? accepted : clock;
     if (verified.epoch() >= verifiedImport.epoch()) {
       verifiedImport = verified;
     }
     return verified;
+  }
+
+  /** Returns a timestamp with at least the epoch of each accepted import. */
+  private HybridTimestamp coverImports(List<HybridTimestamp> imports) {
+    HybridTimestamp accepted =
+        imports.stream()
+            .filter(server.log()::verifyToken)
+            .reduce(HybridTimestamp.ZERO, HybridTimestamp::max);
+    // The MAC of an epoch that the service has reached was not verified, so the clock replaces it.
+    HybridTimestamp clock = server.log().readClock();
+    return accepted.epoch() > clock.epoch() ? accepted : clock;
   }
 
   private void checkProofs(FrameReader arguments, FrameWriter reply) throws IOException {

@@ -30,7 +30,7 @@ public record ConditionalRead(
   /** Returns the unconditional read that answers {@code read} now. */
   public static Service.Read selectRead(Service.Read read) {
     if (!(read instanceof ConditionalRead conditional)) {
-      return read;
+      return read.selectRead();
     }
     return selectRead(
         conditional.signal.hasReached(conditional.minValue)

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Clock;
+import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.service.TransactionTable.DriverLease;
+import io.crosscut.standin.service.TransactionTable.Resolution;
 import io.crosscut.standin.service.TransactionTable.RowKey;
 import io.crosscut.standin.store.StateStore;
 import io.crosscut.standin.store.StoredValue;
@@ -70,7 +72,7 @@ public final class DatabaseService implements Service {
     routing = Routing.create(streams, directory);
     transactions = new TransactionTable(clock, store, streams.size());
     recoveryDirectory = directory;
-    recoveryClient = StandinClient.createForRecovery(directory);
+    recoveryClient = new StandinClient(directory);
   }
 
   @Override
@@ -99,12 +101,23 @@ public final class DatabaseService implements Service {
       }
       case RESOLVE ->
           transactions.resolvePrepare(
-              streamIndex, arguments.readUuid(), arguments.readBoolean(), mutations);
+              streamIndex, arguments.readUuid(), readResolution(arguments), mutations);
       case DELETE_DECISION ->
           transactions.deleteDecision(streamIndex, arguments.readUuid(), mutations);
       default -> throw Service.createUnsupportedError(request);
     }
     return 0;
+  }
+
+  private static Resolution readResolution(FrameReader arguments) {
+    boolean isCommitted = arguments.readBoolean();
+    if (!arguments.hasRemaining()) {
+      // A client of release 2.0.0. Repeating the scans for each of its transfers could starve them.
+      return new Resolution(isCommitted, HybridTimestamp.ZERO);
+    }
+    return new Resolution(
+        isCommitted,
+        arguments.readBoolean() ? CommitLog.limitPhysicalTime(arguments.readTimestamp()) : null);
   }
 
   private void writeRows(int streamIndex, FrameReader arguments, MutationWriter mutations) {
@@ -229,12 +242,15 @@ public final class DatabaseService implements Service {
       // A new client also accepts another server's changed address.
       recoveryClient.close();
       recoveryDirectory = current.directory();
-      recoveryClient = StandinClient.createForRecovery(recoveryDirectory);
+      recoveryClient = new StandinClient(recoveryDirectory);
     }
-    // Rule 4: a message from one stream to another carries a token.
-    recoveryClient.getCausalContext().observeTimestamp(logClock.get());
     transactions.recoverTransactions(
-        recoveryClient.getTransactionDriver(), current.shardsByStreamIndex());
+        () -> {
+          // Rule 4: a message from one stream to another carries a token.
+          recoveryClient.getCausalContext().observeTimestamp(logClock.get());
+          return recoveryClient.getTransactionDriver();
+        },
+        current.shardsByStreamIndex());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.crosscut.standin.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.crosscut.standin.service.TransactionTable.PrepareOutcome;
 import io.crosscut.standin.store.StateStore;
@@ -16,8 +17,13 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Reads a page of a shard from a snapshot, and adds the rows of the snapshot's prepares that
- * commit. A write in the snapshot can depend on such a transfer through its rows on another shard.
+ * Reads a page of a shard as of the timestamp of a snapshot's last record. It adds the rows of each
+ * committed prepare whose lock timestamp is at most that timestamp.
+ *
+ * <p>A write that depends on a transfer, through its rows on another shard, follows the lock
+ * timestamp. So if the snapshot has that write, the page has the transfer. A write on which the
+ * transfer depends precedes the lock timestamp. So if the page has the transfer, the snapshot has
+ * that write.
  */
 final class RowScan {
   /** After one row is dropped from more than this, a page and its next key remain. */
@@ -36,8 +42,13 @@ final class RowScan {
     this.maxCount = maxCount;
   }
 
-  /** Returns a read that owns {@code snapshot}, and may run once {@code outcomes} are final. */
-  Service.Read createRead(StateStore.Snapshot snapshot, List<PrepareOutcome> outcomes) {
+  /**
+   * Returns a read that owns {@code snapshot}, and may run once {@code outcomes} are final.
+   *
+   * @param repetition runs instead, with a later snapshot, if a commit has no lock timestamp
+   */
+  Service.Read createRead(
+      StateStore.Snapshot snapshot, List<PrepareOutcome> outcomes, Service.Read repetition) {
     Service.Read page =
         KeyPages.createRead(
             visitor -> mergeRows(snapshot, readPreparedRows(snapshot, outcomes), visitor),
@@ -53,10 +64,29 @@ final class RowScan {
       }
 
       @Override
+      public Service.Read selectRead() {
+        return listCommits(outcomes).stream()
+                .anyMatch(outcome -> outcome.getResolution().lockTimestamp() == null)
+            ? repetition
+            : this;
+      }
+
+      @Override
       public void releaseSnapshot() {
         snapshot.close();
       }
     };
+  }
+
+  /**
+   * Omits the prepares of the decision shard. The decision deletes such a prepare, so the snapshot
+   * has its rows, or precedes every write that depends on them.
+   */
+  private List<PrepareOutcome> listCommits(List<PrepareOutcome> outcomes) {
+    return outcomes.stream()
+        .filter(
+            outcome -> outcome.getResolution().isCommitted() && outcome.decisionShard() != shard)
+        .toList();
   }
 
   /** Returns enough of the committed prepares' least rows from {@link #startKey} for one page. */
@@ -64,20 +94,17 @@ final class RowScan {
       StateStore.Snapshot snapshot, List<PrepareOutcome> outcomes) throws IOException {
     NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     long byteCount = 0;
-    for (PrepareOutcome outcome : outcomes) {
+    for (PrepareOutcome outcome : listCommits(outcomes)) {
       StoredValue prepare =
-          outcome.isCommitted().get()
-              ? snapshot.findValue(streamIndex, ReservedKey.PREPARE.encodeKey(outcome.id()))
-              : null;
+          snapshot.findValue(streamIndex, ReservedKey.PREPARE.encodeKey(outcome.id()));
       // If the snapshot lacks a committed prepare, it has the rows or precedes the decision.
-      if (prepare == null) {
+      if (prepare == null
+          || requireNonNull(outcome.getResolution().lockTimestamp())
+                  .compareTo(snapshot.readLastTimestamp())
+              > 0) {
         continue;
       }
       Prepare decoded = Prepare.decode(prepare.getContent());
-      // The decision deletes this prepare, so it can depend on writes after the snapshot.
-      if (decoded.decisionShard() == shard) {
-        continue;
-      }
       for (Map.Entry<String, ByteBuffer> row : decoded.rows().entrySet()) {
         byte[] key = row.getKey().getBytes(UTF_8);
         if (Arrays.compareUnsigned(key, startKey) >= 0) {

@@ -20,6 +20,11 @@ public interface Service extends Closeable {
   interface Read {
     void writeReply(FrameWriter reply) throws IOException;
 
+    /** Returns this, or the read that must run instead. Called after every condition is met. */
+    default Read selectRead() {
+      return this;
+    }
+
     /** Called once, on a reader thread, after the read has run, failed or been discarded. */
     default void releaseSnapshot() {}
   }

@@ -1,8 +1,10 @@
 package io.crosscut.standin.service;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.codec.ByteWriter;
@@ -23,8 +25,8 @@ import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +46,20 @@ final class TransactionTable {
     static final DriverLease NONE = new DriverLease(0, () -> false);
   }
 
-  /** {@code isCommitted} is final once the prepare of transaction {@code id} is released. */
-  record PrepareOutcome(UUID id, AtomicBoolean isCommitted) {}
+  /**
+   * How a prepare has ended.
+   *
+   * @param lockTimestamp follows every prepare of the transfer and precedes its decision; null if a
+   *     server has finished the transfer for its driver
+   */
+  record Resolution(boolean isCommitted, @Nullable HybridTimestamp lockTimestamp) {}
+
+  /** {@code resolution} is final once the prepare of transaction {@code id} is released. */
+  record PrepareOutcome(UUID id, int decisionShard, AtomicReference<Resolution> resolution) {
+    Resolution getResolution() {
+      return requireNonNull(resolution.get());
+    }
+  }
 
   private record TransactionKey(int streamIndex, UUID id) {}
 
@@ -164,7 +178,11 @@ final class TransactionTable {
     synchronized (shard) {
       List<PrepareOutcome> outcomes = List.copyOf(shard.outcomesByNumber.values());
       long lastNumber = outcomes.isEmpty() ? 0 : shard.outcomesByNumber.sequencedKeySet().getLast();
-      Service.Read read = scan.createRead(store.openSnapshot(), outcomes);
+      Service.Read read =
+          scan.createRead(
+              store.openSnapshot(),
+              outcomes,
+              new SnapshotRead(() -> openSnapshot(scan, shard, timeoutMs)));
       return new SnapshotRead.Continuation(
           deferRead(read, shard.releasedNumber, lastNumber, timeoutMs),
           Limits.MAX_KEY_BYTES + OUTCOME_BYTES * outcomes.size());
@@ -229,7 +247,8 @@ final class TransactionTable {
       return true;
     }
     boolean isCommitted =
-        resolvePrepare(streamIndex, id, requestsCommit, mutations) && requestsCommit;
+        resolvePrepare(streamIndex, id, new Resolution(requestsCommit, null), mutations)
+            && requestsCommit;
     if (isCommitted && !otherShards.isEmpty()) {
       ByteWriter value = new ByteWriter();
       otherShards.forEach(value::writeInt);
@@ -240,15 +259,16 @@ final class TransactionTable {
   }
 
   /** Returns whether the prepare existed. Its rows stay locked until {@link #releaseLocks}. */
-  boolean resolvePrepare(int streamIndex, UUID id, boolean isCommitted, MutationWriter mutations)
+  boolean resolvePrepare(int streamIndex, UUID id, Resolution resolution, MutationWriter mutations)
       throws IOException {
     TransactionKey key = new TransactionKey(streamIndex, id);
     PendingPrepare pending = prepares.get(key);
     if (pending != null) {
+      boolean isCommitted = resolution.isCommitted();
       Prepare prepare = isCommitted && !pending.hasValues() ? readPrepare(key) : pending.prepare();
       prepare.writeResolution(id, isCommitted, mutations);
       prepares.remove(key);
-      pending.outcome().isCommitted().set(isCommitted);
+      pending.outcome().resolution().set(resolution);
       resolvedPrepares.add(pending);
     }
     return pending != null;
@@ -298,27 +318,31 @@ final class TransactionTable {
   }
 
   /** Starts the recovery of each transaction that has been unfinished for too long. */
-  void recoverTransactions(TransactionDriver driver, List<Integer> shardsByStreamIndex) {
+  void recoverTransactions(Supplier<TransactionDriver> driver, List<Integer> shardsByStreamIndex) {
     prepares.forEach(
         (key, pending) ->
             pending
                 .timer()
                 .startIfDue(
                     () ->
-                        driver.resolveInDoubt(
-                            key.id(),
-                            pending.prepare().decisionShard(),
-                            shardsByStreamIndex.get(key.streamIndex()))));
+                        driver
+                            .get()
+                            .resolveInDoubt(
+                                key.id(),
+                                pending.prepare().decisionShard(),
+                                shardsByStreamIndex.get(key.streamIndex()))));
     decisions.forEach(
         (key, pending) ->
             pending
                 .timer()
                 .startIfDue(
                     () ->
-                        driver.finishCommit(
-                            key.id(),
-                            shardsByStreamIndex.get(key.streamIndex()),
-                            pending.otherShards())));
+                        driver
+                            .get()
+                            .finishCommit(
+                                key.id(),
+                                shardsByStreamIndex.get(key.streamIndex()),
+                                pending.otherShards())));
   }
 
   private long countPreparedBytes(UUID id) {
@@ -341,7 +365,9 @@ final class TransactionTable {
     }
     ShardPrepares shard = getShard(streamIndex);
     long number = shard.lastNumber.incrementAndGet();
-    PrepareOutcome outcome = new PrepareOutcome(id, new AtomicBoolean());
+    PrepareOutcome outcome =
+        new PrepareOutcome(
+            id, prepare.decisionShard(), new AtomicReference<>(new Resolution(false, null)));
     synchronized (shard) {
       shard.outcomesByNumber.put(number, outcome);
     }

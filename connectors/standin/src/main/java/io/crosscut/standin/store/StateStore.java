@@ -46,6 +46,16 @@ public final class StateStore implements Closeable {
 
     private Snapshot() {}
 
+    /** Returns the timestamp of the last record that it shows, which this process has applied. */
+    public HybridTimestamp readLastTimestamp() throws IOException {
+      try (ReadOptions options = new ReadOptions().setSnapshot(handle)) {
+        byte[] checkpoint = getHandle().get(options, LogApplier.POSITION_KEY);
+        return HybridTimestamp.readFrom(ByteBuffer.wrap(checkpoint).position(Long.BYTES));
+      } catch (RocksDBException e) {
+        throw createReadError(e);
+      }
+    }
+
     /** See {@link StateStore#findValue}. */
     public @Nullable StoredValue findValue(int streamIndex, byte[] key) throws IOException {
       try (ReadOptions options = new ReadOptions().setSnapshot(handle)) {

@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.EndedTimelineException;
+import io.crosscut.client.UnverifiedImportException;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.StandinException;
 import java.io.IOException;
@@ -80,12 +81,14 @@ final class PaymentEndpoint implements HttpHandler {
       payment = Payment.parseJson(body);
     } catch (EndedTimelineException e) {
       return new Response(HTTP_GONE, "this request paid nothing out: " + e.getMessage());
+    } catch (UnverifiedImportException e) {
+      return new Response(HTTP_UNAVAILABLE, e.getMessage());
     } catch (JacksonException | IllegalArgumentException e) {
       return new Response(HTTP_BAD_REQUEST, "invalid request: " + e.getMessage());
     }
     try {
       return service.processPayment(payment, scope);
-    } catch (CompletionException | IllegalArgumentException | JacksonException | IOException e) {
+    } catch (CompletionException | UnverifiedImportException | IllegalArgumentException | JacksonException | IOException e) {
       if (e.getCause() instanceof StandinException cause && cause.isTokenForged()) {
         return new Response(HTTP_BAD_REQUEST, "invalid request: " + cause.getMessage());
       }
