@@ -28,16 +28,16 @@ run_maven() {
 }
 
 # Extracts the JNI libraries in $1/lib into $1/native/ARCHITECTURE. Otherwise each JVM would extract
-# its own copies into /tmp, and leave them there when it is killed.
+# its own copies into /tmp, leave them there when it is killed, and fail if /tmp is full.
 extract_native_libraries() {
-  local build=$1 names architecture lz4_architecture rocksdb_platform directory jar
+  local build=$1 names architecture java_architecture rocksdb_platform directory jar
   for names in "x86_64 amd64 linux64" "aarch64 aarch64 linux-aarch64"; do
-    read -r architecture lz4_architecture rocksdb_platform <<<"$names"
+    read -r architecture java_architecture rocksdb_platform <<<"$names"
     directory=$build/native/$architecture
     mkdir -p -- "$directory"
-    for jar in "$build"/lib/{netty-*-linux-"${architecture/h64/h_64}",lz4-java-*,rocksdbjni-*}.jar; do
+    for jar in "$build"/lib/{netty-*-linux-"${architecture/h64/h_64}",lz4-java-*,zstd-jni-*,rocksdbjni-*}.jar; do
       "$JAVA_HOME/bin/jar" --extract --file "$jar" --dir "$directory/extracted" META-INF/native \
-        "net/jpountz/util/linux/$lz4_architecture" "librocksdbjni-$rocksdb_platform.so"
+        "net/jpountz/util/linux/$java_architecture" "linux/$java_architecture" "librocksdbjni-$rocksdb_platform.so"
     done
     find "$directory/extracted" -name '*.so' -exec mv -t "$directory" -- {} +
     rm -r -- "$directory/extracted"

@@ -5,22 +5,24 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Resolves host names for Crosscut's own clients, and is not for applications. While the lookups of
- * a name fail or are slow, its last good address is used. Thread-safe.
+ * a name fail or are slow, its last good addresses are used. Thread-safe.
  */
 public final class HostAddresses {
   /** A blocking lookup. */
   @FunctionalInterface
   interface Lookup {
-    InetAddress findAddress(String host) throws UnknownHostException;
+    List<InetAddress> findAddresses(String host) throws UnknownHostException;
   }
 
   /** Uses the JVM's resolver. */
-  public static final HostAddresses SYSTEM = new HostAddresses(InetAddress::getByName);
+  public static final HostAddresses SYSTEM =
+      new HostAddresses(host -> List.of(InetAddress.getAllByName(host)));
 
   private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(1);
 
@@ -28,8 +30,8 @@ public final class HostAddresses {
   private static final long FALLBACK_DELAY_MS = 200;
 
   private final Lookup lookup;
-  private final Map<String, InetAddress> lastAddresses = new HashMap<>();
-  private final Map<String, CompletableFuture<InetAddress>> results = new HashMap<>();
+  private final Map<String, List<InetAddress>> lastAddresses = new HashMap<>();
+  private final Map<String, CompletableFuture<List<InetAddress>>> results = new HashMap<>();
 
   /** Has no entry for a name whose lookup is running. */
   private final Map<String, Long> finishTimesNanos = new HashMap<>();
@@ -39,12 +41,12 @@ public final class HostAddresses {
   }
 
   /**
-   * Returns the address of a host without blocking.
+   * Returns the addresses of a host without blocking.
    *
    * @param host a name or an IP literal
-   * @return the address, or an {@link UnknownHostException} if no lookup has succeeded yet
+   * @return the addresses, or an {@link UnknownHostException} if no lookup has succeeded yet
    */
-  public synchronized CompletableFuture<InetAddress> resolveHost(String host) {
+  public synchronized CompletableFuture<List<InetAddress>> resolveHost(String host) {
     Long finishedAtNanos = finishTimesNanos.get(host);
     if (finishedAtNanos != null && System.nanoTime() - finishedAtNanos > REFRESH_INTERVAL_NANOS) {
       finishTimesNanos.remove(host);
@@ -53,18 +55,18 @@ public final class HostAddresses {
     return results.computeIfAbsent(host, this::startLookup).copy();
   }
 
-  private CompletableFuture<InetAddress> startLookup(String host) {
-    CompletableFuture<InetAddress> result = new CompletableFuture<>();
-    InetAddress lastAddress = lastAddresses.get(host);
+  private CompletableFuture<List<InetAddress>> startLookup(String host) {
+    CompletableFuture<List<InetAddress>> result = new CompletableFuture<>();
+    List<InetAddress> previous = lastAddresses.get(host);
     Thread thread =
         new Thread(
             () -> {
               try {
-                InetAddress found = lookup.findAddress(host);
-                recordAddress(host, found);
+                List<InetAddress> found = lookup.findAddresses(host);
+                recordAddresses(host, found);
                 result.complete(found);
               } catch (UnknownHostException | RuntimeException e) {
-                if (lastAddress == null) {
+                if (previous == null) {
                   result.completeExceptionally(e);
                 }
               } finally {
@@ -74,15 +76,15 @@ public final class HostAddresses {
             "crosscut-resolver-" + host);
     thread.setDaemon(true);
     thread.start();
-    if (lastAddress != null) {
-      ClientThreads.scheduleTimeout(result, FALLBACK_DELAY_MS, () -> result.complete(lastAddress));
+    if (previous != null) {
+      ClientThreads.scheduleTimeout(result, FALLBACK_DELAY_MS, () -> result.complete(previous));
     }
     return result;
   }
 
-  private synchronized void recordAddress(String host, InetAddress address) {
-    lastAddresses.put(host, address);
-    results.put(host, CompletableFuture.completedFuture(address));
+  private synchronized void recordAddresses(String host, List<InetAddress> addresses) {
+    lastAddresses.put(host, addresses);
+    results.put(host, CompletableFuture.completedFuture(addresses));
   }
 
   private synchronized void recordFinish(String host) {

@@ -2,8 +2,8 @@ package io.crosscut.client.wait;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.crosscut.client.net.AddressSelector;
 import io.crosscut.client.net.ClientThreads;
-import io.crosscut.client.net.HostAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -18,10 +18,12 @@ import java.security.cert.CRL;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -38,6 +40,7 @@ final class StandbyHttpClient {
   private final Set<CRL> revocationLists = new HashSet<>();
 
   private final HostProxySelector proxySelector = new HostProxySelector();
+  private final Map<URI, AddressSelector> selectorsByUri = new ConcurrentHashMap<>();
   private String trustText;
   private HttpClient client;
   private boolean isClientOutdated;
@@ -51,13 +54,20 @@ final class StandbyHttpClient {
 
   /** The JDK would resolve the host for each request, even one on a pooled connection. */
   CompletableFuture<HttpResponse<String>> sendRequest(HttpRequest request) {
-    return HostAddresses.SYSTEM
-        .resolveHost(request.uri().getHost())
+    AddressSelector selector =
+        selectorsByUri.computeIfAbsent(request.uri(), uri -> new AddressSelector(uri.getHost()));
+    return selector
+        .resolveHost()
         .thenApplyAsync(
             address -> {
               HttpRequest resolved = replaceHost(request, address);
               proxySelector.recordResolution(request.uri(), resolved.uri());
-              return sendResolvedRequest(resolved);
+              try {
+                return sendResolvedRequest(resolved);
+              } catch (CompletionException e) {
+                selector.recordFailure(address);
+                throw e;
+              }
             },
             ClientThreads::executeTask);
   }

@@ -25,16 +25,16 @@ class HostAddressesTest {
     InetAddress second = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
     var initial = addresses.resolveHost("server.test");
     answers.put(Optional.of(first));
-    assertThat(initial.get()).isEqualTo(first);
+    assertThat(initial.get()).containsExactly(first);
 
     for (Optional<InetAddress> answer :
         List.of(Optional.<InetAddress>empty(), Optional.of(second))) {
       do {
-        assertThat(addresses.resolveHost("server.test").get()).isEqualTo(first);
+        assertThat(addresses.resolveHost("server.test").get()).containsExactly(first);
       } while (!answers.offer(answer, 10, MILLISECONDS));
     }
 
-    while (!addresses.resolveHost("server.test").get().equals(second)) {
+    while (!addresses.resolveHost("server.test").get().equals(List.of(second))) {
       Thread.sleep(10);
     }
   }
@@ -47,9 +47,26 @@ class HostAddressesTest {
     assertThatThrownBy(result::get).hasCauseInstanceOf(UnknownHostException.class);
   }
 
-  private InetAddress awaitAnswer(String host) throws UnknownHostException {
+  @Test
+  void selectorKeepsAnAddressUntilItFailsAndThenTriesEachOther() throws Exception {
+    InetAddress first = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
+    InetAddress second = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
+    InetAddress third = InetAddress.getByAddress(new byte[] {127, 0, 0, 3});
+    AddressSelector selector = new AddressSelector("server.test");
+
+    selector.recordFailure(selector.selectAddress(List.of(first, second, third)));
+    selector.recordFailure(selector.selectAddress(List.of(second, first, third)));
+
+    assertThat(selector.selectAddress(List.of(first, second, third))).isEqualTo(third);
+    selector.recordFailure(first);
+    assertThat(selector.selectAddress(List.of(second, first, third))).isEqualTo(third);
+    selector.recordFailure(third);
+    assertThat(selector.selectAddress(List.of(first, second, third))).isEqualTo(first);
+  }
+
+  private List<InetAddress> awaitAnswer(String host) throws UnknownHostException {
     try {
-      return answers.take().orElseThrow(() -> new UnknownHostException(host));
+      return answers.take().map(List::of).orElseThrow(() -> new UnknownHostException(host));
     } catch (InterruptedException e) {
       throw new IllegalStateException(e);
     }

@@ -8,8 +8,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
+import io.crosscut.client.net.AddressSelector;
 import io.crosscut.client.net.ClientThreads;
-import io.crosscut.client.net.HostAddresses;
 import io.crosscut.standinclient.SentRequests.SentRequest;
 import io.crosscut.standinclient.StandinException.Code;
 import io.crosscut.standinclient.wire.FrameChannel;
@@ -75,6 +75,7 @@ final class ServerSession implements Closeable {
   private final AtomicLong callCount = new AtomicLong();
   private final StreamTable streams;
   private final InetSocketAddress address;
+  private final AddressSelector addressSelector;
   private final long sessionId = SESSION_IDS.nextLong() | 1;
   private final CausalContext context;
   private final ImportReplacer importReplacer;
@@ -130,6 +131,7 @@ final class ServerSession implements Closeable {
     this.loopSelector = loopSelector;
     this.streams = streams;
     this.address = address;
+    addressSelector = new AddressSelector(address.getHostString());
     this.context = context;
     this.importReplacer = importReplacer;
     this.outageTimeout = outageTimeout;
@@ -345,7 +347,7 @@ final class ServerSession implements Closeable {
   private void connectWhilePending() {
     while (continueIfPending()) {
       try (SocketChannel socket = SocketChannel.open()) {
-        completeHandshake(socket.socket());
+        connectSocket(socket.socket());
         try (FrameChannel channel = new FrameChannel(loopSelector.selectLoop(), socket)) {
           serveConnection(channel);
         }
@@ -564,9 +566,7 @@ final class ServerSession implements Closeable {
 
   private InetAddress resolveAddress() throws IOException {
     try {
-      return HostAddresses.SYSTEM
-          .resolveHost(address.getHostString())
-          .get(limitTimeout(READ_TIMEOUT_MS), MILLISECONDS);
+      return addressSelector.resolveHost().get(limitTimeout(READ_TIMEOUT_MS), MILLISECONDS);
     } catch (ExecutionException | InterruptedException | TimeoutException e) {
       throw new IOException("cannot resolve '" + address.getHostString() + "'", e);
     }
@@ -576,10 +576,19 @@ final class ServerSession implements Closeable {
     return sentRequests.getByteCount() > 0 ? OptionalLong.of(replyCount) : OptionalLong.empty();
   }
 
+  private void connectSocket(Socket socket) throws IOException {
+    InetAddress host = resolveAddress();
+    try {
+      socket.connect(
+          new InetSocketAddress(host, address.getPort()), limitTimeout(CONNECT_TIMEOUT_MS));
+      completeHandshake(socket);
+    } catch (IOException | RuntimeException e) {
+      addressSelector.recordFailure(host);
+      throw e;
+    }
+  }
+
   private void completeHandshake(Socket socket) throws IOException {
-    socket.connect(
-        new InetSocketAddress(resolveAddress(), address.getPort()),
-        limitTimeout(CONNECT_TIMEOUT_MS));
     socket.setSoTimeout(limitTimeout(READ_TIMEOUT_MS));
     ServiceDirectory directory = streams.getDirectory();
     long logPosition =

@@ -117,10 +117,11 @@ public final class StandinConnector
   @Override
   public void awaitService(ClusterView cluster, String sourceName) throws IOException {
     Address address = cluster.getSource(sourceName, StandinConfig.class).address();
-    try (Socket socket = new Socket(address.host(), address.port());
-        FrameSocket frames = new FrameSocket(socket)) {
+    try (Socket socket = new Socket()) {
+      socket.connect(address.toSocketAddress());
       socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
-      new Handshake(cluster.clusterId(), cluster.getTimeline(), 1).performOn(frames);
+      new Handshake(cluster.clusterId(), cluster.getTimeline(), 1)
+          .performOn(new FrameSocket(socket));
     } catch (StandinException e) {
       throw new IOException(e.getMessage(), e);
     }

@@ -10,6 +10,7 @@ import io.crosscut.platform.storage.ContinuityRecord;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,8 @@ class ContinuityRecordTest {
   private static final Path DIRECTORY = Path.of("/data");
   private static final long RECORDED_COUNTER = 200;
 
-  private final SimulatedHost host = new Simulation(1).getHost("host");
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedHost host = simulation.getHost("host");
   private final Platform platform = host.startProcess("node", _ -> {}).getPlatform();
   private final Disk disk = host.getDisk().openDirectly();
 
@@ -62,6 +64,24 @@ class ContinuityRecordTest {
         };
 
     assertThat(isProven(otherUsersDisk, RECORDED_COUNTER)).isFalse();
+    assertThat(isProven(disk, RECORDED_COUNTER)).isFalse();
+  }
+
+  @Test
+  void deletedRecordIsWrittenAgainAndFollowsTheCounter() throws IOException {
+    Path sharedMemory = Path.of("/dev/shm");
+    try (ContinuityRecord record = openRecord(disk, RECORDED_COUNTER)) {
+      record.recordCounter(RECORDED_COUNTER);
+      for (String name : disk.listNames(sharedMemory)) {
+        disk.delete(sharedMemory.resolve(name));
+      }
+
+      simulation.runFor(Duration.ofSeconds(2));
+      assertThat(isProven(disk, RECORDED_COUNTER)).as("proof of an idle node").isTrue();
+      record.recordCounter(RECORDED_COUNTER + 1);
+    }
+
+    assertThat(isProven(disk, RECORDED_COUNTER + 1)).isTrue();
     assertThat(isProven(disk, RECORDED_COUNTER)).isFalse();
   }
 

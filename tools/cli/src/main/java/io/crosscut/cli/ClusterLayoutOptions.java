@@ -169,6 +169,9 @@ final class ClusterLayoutOptions {
           .map(String::strip)
           .map(
               host ->
+                  Address.isIpv6Literal(host) && !host.startsWith("[") ? "[" + host + "]" : host)
+          .map(
+              host ->
                   Address.parse(
                       host.contains(":") && !host.endsWith("]") ? host : host + ":" + nextPort++))
           .toList();

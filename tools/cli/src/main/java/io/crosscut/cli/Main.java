@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.tls.Credentials;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -46,6 +47,10 @@ public final class Main {
   private static final Set<String> EARLY_TLS_COMMANDS =
       Set.of("coordinator", "agent", "standby", "status", "cuts", "restore", "promote");
 
+  /** The commands that compress or decompress frames. */
+  private static final Set<String> FRAME_COMMANDS =
+      Set.of("agent", "standby", "restore", "verify", "follow", "promote", "drill", "stranded");
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           StatusCommand.class,
@@ -86,6 +91,15 @@ public final class Main {
     if (arguments.length > 0 && EARLY_TLS_COMMANDS.contains(arguments[0])) {
       Credentials.initializeInBackground();
       ConfigFiles.initializeInBackground();
+    }
+
+    if (arguments.length > 0 && FRAME_COMMANDS.contains(arguments[0])) {
+      try {
+        Frames.loadCompressors();
+      } catch (UsageException e) {
+        System.err.println("crosscut: " + e.getMessage());
+        System.exit(EXIT_USAGE);
+      }
     }
 
     StandardOutput output = new StandardOutput();

@@ -52,7 +52,7 @@ class CertificateCommandsTest {
   @CsvSource({"standby-0, s1", "standby-1, 192.0.2.7", "standby-2, fd00:0:0:0:0:0:0:6"})
   void standbyCertificateNamesTheHostOfItsWaitAddress(String name, String expectedHost)
       throws Exception {
-    runCommand(0, "init", "--standbys=s1,192.0.2.7,[fd00::6]");
+    runCommand(0, "init", "--standbys=s1,192.0.2.7,fd00::6");
     String keyFile = Files.readString(directory.resolve("tls/standby." + name + ".pem"));
     byte[] pemBlock = keyFile.substring(keyFile.indexOf("-----BEGIN CERTIFICATE")).getBytes(UTF_8);
 

@@ -2,10 +2,13 @@ package io.crosscut.platform.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
+import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Platform;
+import io.crosscut.platform.Worker;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,7 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>No file on a disk can prove that, because a rollback restores that file too. So shared memory
  * keeps a counter that grows with each sync, the boot id, and a random token that the directory
- * also stores. After a reboot there is no proof.
+ * also stores. After a reboot there is no proof. A record that is deleted while its process runs,
+ * as by the {@code RemoveIPC} of systemd-logind, is written again. Thread-safe.
  */
 public final class ContinuityRecord implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContinuityRecord.class);
@@ -28,6 +32,7 @@ public final class ContinuityRecord implements Closeable {
   private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
   private static final int RECORD_BYTES = FileFormat.HEADER_BYTES + 4 * Long.BYTES;
   private static final int TOKEN_FILE_BYTES = FileFormat.HEADER_BYTES + Long.BYTES;
+  private static final long REPAIR_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final Disk disk;
   private final UUID bootId;
@@ -63,6 +68,34 @@ public final class ContinuityRecord implements Closeable {
     diskCurrent = provenToken != null;
     // A new token keeps an earlier copy with a higher counter from matching later records.
     token = provenToken == null ? platform.random().nextLong() : provenToken;
+    scheduleRepair(platform.loop(), platform.loop().createWorker("continuity"));
+  }
+
+  /** An idle node records no counter, so this needs a timer. */
+  private void scheduleRepair(EventLoop loop, Worker worker) {
+    loop.schedule(
+        REPAIR_INTERVAL_NANOS,
+        () -> worker.submit(this::repairDeletedRecord, _ -> scheduleRepair(loop, worker)));
+  }
+
+  /** Returns whether it has written the record. After a failure the next call tries again. */
+  private synchronized boolean repairDeletedRecord() throws IOException {
+    if (recordFile == null || recordedCounter < 0 || disk.exists(recordPath)) {
+      return false;
+    }
+    try {
+      // A record that appears empty, as on a full file system, would make recordCounter fail.
+      AtomicFiles.replace(disk, recordPath, encodeRecord(token, recordedCounter));
+    } catch (IOException e) {
+      LOGGER.debug("cannot write {} again: {}", recordPath, e.toString());
+      if (!disk.exists(recordPath)) {
+        return false;
+      }
+    }
+    // The new record must not stay behind the counter, so a failure here discards the proof.
+    close();
+    LOGGER.warn("{} was deleted, and has been written again", recordPath);
+    return tryOpenRecord();
   }
 
   /** Returns whether the directory was proven current when this record was opened. */
@@ -74,7 +107,7 @@ public final class ContinuityRecord implements Closeable {
    * Records that the directory is current if it has {@code counter}. Call it from one thread, after
    * the sync and before any message that depends on it.
    */
-  public void recordCounter(long counter) throws IOException {
+  public synchronized void recordCounter(long counter) throws IOException {
     if (!started && !diskCurrent) {
       started = true;
       startRecording(counter);
@@ -153,7 +186,7 @@ public final class ContinuityRecord implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     if (recordFile != null) {
       recordFile.close();
       recordFile = null;

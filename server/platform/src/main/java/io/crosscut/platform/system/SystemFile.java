@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,7 @@ import org.slf4j.LoggerFactory;
 /** An open file of the operating system. */
 final class SystemFile implements DiskFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(SystemFile.class);
+  private static final AtomicBoolean HAS_WARNED_OF_CACHED_READS = new AtomicBoolean();
 
   private final Path path;
   private final FileChannel channel;
@@ -108,8 +110,16 @@ final class SystemFile implements DiskFile {
     try {
       reader = reader == null ? new DirectReader(path, readAheadBytes) : reader;
     } catch (IOException | UnsupportedOperationException e) {
-      LOGGER.debug(
-          "{} is read through the page cache, because its file system has no direct I/O", path, e);
+      // Clean pages are dropped, so the following reads fill them from the device again.
+      PageCache.evict(path, /* endOffset= */ Long.MAX_VALUE);
+      if (!HAS_WARNED_OF_CACHED_READS.getAndSet(true)) {
+        LOGGER.warn(
+            "cannot read {} with direct I/O ({}), so such files are evicted from the page cache"
+                + " before they are read; 'crosscut verify' misses damage on the device if the"
+                + " file system has a cache of its own",
+            path,
+            e.toString());
+      }
     }
   }
 

@@ -2,7 +2,9 @@ package io.crosscut.protocol.frame;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import io.crosscut.connector.source.RecordSink;
+import io.crosscut.platform.UsageException;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.protocol.message.ShippingProtocol.Compression;
@@ -28,6 +30,24 @@ public final class Frames {
       ThreadLocal.withInitial(() -> new byte[3 * TARGET_BYTES / 2]);
 
   private Frames() {}
+
+  /**
+   * Loads zstd, which only the frames of a burst need, so that its absence shows at the start of a
+   * process and not during that burst. LZ4 falls back to Java code.
+   */
+  public static void loadCompressors() {
+    try {
+      Native.load();
+    } catch (LinkageError e) {
+      throw new UsageException(
+          "cannot load zstd from java.library.path, or extract it into "
+              + System.getProperty("java.io.tmpdir")
+              + " ("
+              + e.getMessage()
+              + "); use the 'crosscut' launcher, or a writable java.io.tmpdir with free space",
+          e);
+    }
+  }
 
   /** Creates a frame from the first {@code length} bytes of {@code content}. */
   public static Frame encode(

@@ -9,8 +9,8 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -18,13 +18,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Resolves host names off the event loop, each on its own thread. While the lookups of a name fail
- * or are slow, its last good address is used; the certificate check rejects a wrong one.
+ * or are slow, its last good addresses are used; the certificate check rejects a wrong one.
  */
 final class HostResolver {
-  /** A blocking lookup, such as {@link InetAddress#getByName}. */
+  /** A blocking lookup, such as {@link InetAddress#getAllByName}. */
   @FunctionalInterface
   interface Lookup {
-    InetAddress findAddress(String host) throws UnknownHostException;
+    List<InetAddress> findAddresses(String host) throws UnknownHostException;
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(HostResolver.class);
@@ -41,13 +41,13 @@ final class HostResolver {
   }
 
   /**
-   * Passes the address of {@code host} to {@code callback} on the event loop, possibly at once. It
-   * is empty if no lookup has succeeded yet.
+   * Passes the addresses of {@code host} to {@code callback} on the event loop, possibly at once.
+   * There is none if no lookup has succeeded yet.
    */
-  void resolveHost(String host, Consumer<Optional<InetAddress>> callback) {
+  void resolveHost(String host, Consumer<List<InetAddress>> callback) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     if (literal != null) {
-      callback.accept(Optional.of(literal));
+      callback.accept(List.of(literal));
     } else {
       entries.computeIfAbsent(host, HostEntry::new).addCallback(callback);
     }
@@ -57,9 +57,9 @@ final class HostResolver {
     private final String host;
 
     /** Bounded by the concurrent attempts of the dialers. */
-    private final Queue<Consumer<Optional<InetAddress>>> callbacks = new ArrayDeque<>();
+    private final Queue<Consumer<List<InetAddress>>> callbacks = new ArrayDeque<>();
 
-    private Optional<InetAddress> lastAddress = Optional.empty();
+    private List<InetAddress> lastAddresses = List.of();
     private boolean lookupDue = true;
     private boolean awaitingLookup;
     private boolean failing;
@@ -68,14 +68,14 @@ final class HostResolver {
       this.host = host;
     }
 
-    void addCallback(Consumer<Optional<InetAddress>> callback) {
+    void addCallback(Consumer<List<InetAddress>> callback) {
       if (lookupDue) {
         startLookup();
       }
       if (awaitingLookup) {
         callbacks.add(callback);
       } else {
-        callback.accept(lastAddress);
+        callback.accept(lastAddresses);
       }
     }
 
@@ -84,30 +84,32 @@ final class HostResolver {
       lookupDue = false;
       awaitingLookup = true;
       Thread.ofPlatform().name("resolver-" + host).daemon().start(this::runLookup);
-      if (lastAddress.isPresent()) {
+      if (!lastAddresses.isEmpty()) {
         loop.schedule(FALLBACK_DELAY_NANOS, this::runCallbacks);
       }
     }
 
     private void runLookup() {
       try {
-        InetAddress found = lookup.findAddress(host);
-        loop.execute(() -> finishLookup(Optional.of(found), ""));
+        List<InetAddress> found = lookup.findAddresses(host);
+        loop.execute(() -> finishLookup(found, ""));
       } catch (UnknownHostException | RuntimeException e) {
-        loop.execute(() -> finishLookup(Optional.empty(), e.toString()));
+        loop.execute(() -> finishLookup(List.of(), e.toString()));
       }
     }
 
-    private void finishLookup(Optional<InetAddress> found, String failure) {
+    private void finishLookup(List<InetAddress> found, String failure) {
       if (found.isEmpty() && !failing) {
         LOGGER.warn(
             "cannot resolve '{}' ({}), so using {}; check the name and the DNS servers",
             host,
             failure,
-            lastAddress.map(InetAddress::getHostAddress).orElse("no address"));
+            lastAddresses.isEmpty()
+                ? "no address"
+                : lastAddresses.stream().map(InetAddress::getHostAddress).toList());
       }
       failing = found.isEmpty();
-      lastAddress = failing ? lastAddress : found;
+      lastAddresses = failing ? lastAddresses : found;
       loop.schedule(REFRESH_INTERVAL_NANOS, () -> lookupDue = true);
       runCallbacks();
     }
@@ -115,7 +117,7 @@ final class HostResolver {
     private void runCallbacks() {
       awaitingLookup = false;
       while (!callbacks.isEmpty()) {
-        callbacks.remove().accept(lastAddress);
+        callbacks.remove().accept(lastAddresses);
       }
     }
   }

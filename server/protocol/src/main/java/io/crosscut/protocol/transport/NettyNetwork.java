@@ -13,6 +13,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Message connections over mutual TLS. */
@@ -23,6 +25,7 @@ final class NettyNetwork implements Network {
   private final EventLoopGroup group;
   private final TlsConnections connections;
   private final HostResolver resolver;
+  private final Map<Address, AddressRotation> rotations = new HashMap<>();
   private final Consumer<Channel> socketDecorator;
 
   NettyNetwork(
@@ -49,25 +52,32 @@ final class NettyNetwork implements Network {
         channel -> attachConnection(new NettyConnection(loop, connections, handler), channel);
     resolver.resolveHost(
         address.host(),
-        found ->
-            found.ifPresentOrElse(
-                host ->
-                    onFailure(
-                        NettyTransport.bindServer(
-                            server, new InetSocketAddress(host, address.port()), acceptor),
-                        failureHandler),
-                () -> failureHandler.accept(new UnknownHostException("unknown host"))));
+        found -> {
+          if (found.isEmpty()) {
+            failureHandler.accept(new UnknownHostException("unknown host"));
+          } else {
+            onFailure(
+                NettyTransport.bindServer(server, address.selectLocalAddress(found), acceptor),
+                failureHandler);
+          }
+        });
   }
 
   @Override
   public void connect(Address address, ConnectionHandler handler) {
-    NettyConnection connection = new NettyConnection(loop, connections, handler);
+    AddressRotation.Attempt attempt =
+        rotations.computeIfAbsent(address, _ -> new AddressRotation()).createAttempt(handler);
+    NettyConnection connection = new NettyConnection(loop, connections, attempt);
     resolver.resolveHost(
         address.host(),
-        found ->
-            found.ifPresentOrElse(
-                host -> connectSocket(new InetSocketAddress(host, address.port()), connection),
-                connection::reportClosed));
+        found -> {
+          if (found.isEmpty()) {
+            connection.reportClosed();
+          } else {
+            connectSocket(
+                new InetSocketAddress(attempt.selectAddress(found), address.port()), connection);
+          }
+        });
   }
 
   private void connectSocket(InetSocketAddress address, NettyConnection connection) {

@@ -19,6 +19,7 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -63,7 +64,12 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
         new Platform(
             clock,
             this,
-            new NettyNetwork(this, ioGroup, credentials, InetAddress::getByName, socketDecorator),
+            new NettyNetwork(
+                this,
+                ioGroup,
+                credentials,
+                host -> List.of(InetAddress.getAllByName(host)),
+                socketDecorator),
             disk,
             new SecureRandom()));
   }

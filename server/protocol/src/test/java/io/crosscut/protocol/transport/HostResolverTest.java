@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HostResolverTest {
   /** A lookup blocks until it gets its answer, which is empty for a failure. */
-  private final SynchronousQueue<Optional<InetAddress>> answers = new SynchronousQueue<>();
+  private final SynchronousQueue<Optional<List<InetAddress>>> answers = new SynchronousQueue<>();
 
   private final SystemEventLoop loop = new SystemEventLoop();
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup("test", 1);
@@ -41,7 +41,7 @@ class HostResolverTest {
   private Network network;
   private Address literal;
   private Address named;
-  private Optional<InetAddress> serverAddress;
+  private Optional<List<InetAddress>> serverAddress;
 
   @BeforeEach
   void startServer(@TempDir Path tlsDirectory) throws IOException {
@@ -54,7 +54,7 @@ class HostResolverTest {
         new NettyNetwork(loop, group, Credentials.loadOperator(config), this::awaitAnswer, _ -> {});
     literal = ports.allocateAddress();
     named = new Address("server.test", literal.port());
-    serverAddress = Optional.of(InetAddress.ofLiteral(literal.host()));
+    serverAddress = Optional.of(List.of(InetAddress.ofLiteral(literal.host())));
     loop.execute(() -> network.listen(literal, new Attempt()));
     while (!connect(literal).join()) {
       // The server is still binding its port.
@@ -107,13 +107,24 @@ class HostResolverTest {
     assertThat(attempt.get()).isTrue();
   }
 
+  @Test
+  void triesTheNextAddressAfterAFailureAndKeepsOneThatWorks() throws Exception {
+    InetAddress unused = InetAddress.ofLiteral("127.0.0.2");
+    CompletableFuture<Boolean> first = connect(named);
+    answers.put(Optional.of(List.of(unused, InetAddress.ofLiteral(literal.host()))));
+    assertThat(first.get()).isFalse();
+
+    assertThat(connect(named).get()).isTrue();
+    assertThat(connect(named).get()).isTrue();
+  }
+
   private CompletableFuture<Boolean> connect(Address address) {
     Attempt attempt = new Attempt();
     loop.execute(() -> network.connect(address, attempt));
     return attempt.opened;
   }
 
-  private InetAddress awaitAnswer(String host) throws UnknownHostException {
+  private List<InetAddress> awaitAnswer(String host) throws UnknownHostException {
     try {
       return answers.take().orElseThrow(() -> new UnknownHostException(host));
     } catch (InterruptedException e) {

@@ -45,7 +45,7 @@ final class WaitEnvironmentTest {
 
   @BeforeEach
   void bindStandby() throws IOException {
-    standby = new ServerSocket(0, 8, HostAddresses.SYSTEM.resolveHost(HOST).join());
+    standby = new ServerSocket(0, 8, HostAddresses.SYSTEM.resolveHost(HOST).join().getFirst());
     Address address = new Address(HOST, standby.getLocalPort());
     CertificateAuthority.issueMissing(
         ClusterConfig.createWithDefaults(
