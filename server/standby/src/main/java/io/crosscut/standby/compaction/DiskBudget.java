@@ -82,6 +82,7 @@ public final class DiskBudget {
     polledView = writer.getDurableState().view();
     configuredLimitBytes = getConfiguredLimitBytes(self);
     setLimitBytes(configuredLimitBytes);
+    recoverBaseInputs(writer.getDurableState());
     Worker thread = platform.loop().createWorker("disk-budget");
     platform
         .loop()
@@ -209,6 +210,18 @@ public final class DiskBudget {
   /** Notes that compaction builds {@code base} from deltas and a base of {@code inputBytes}. */
   void recordBaseInput(SequenceId base, long inputBytes) {
     inputBytesByBase.put(base, inputBytes);
+  }
+
+  /** Repeats {@link #recordBaseInput} for the bases whose input a restart finds still stored. */
+  private void recoverBaseInputs(DurableState durableState) {
+    for (SequenceId base : durableState.bases().keySet()) {
+      SequenceId generation = base.getDeltas();
+      Long inputEpoch = durableState.listStartEpochs(generation).lower(base.baseEpoch());
+      if (inputEpoch != null
+          && durableState.getSequence(generation).findChainEnd(inputEpoch) >= base.baseEpoch()) {
+        recordBaseInput(base, durableState.getBaseBytes(generation.getBaseAt(inputEpoch)));
+      }
+    }
   }
 
   /** Notes that compaction has deleted all that the new bases replace. */

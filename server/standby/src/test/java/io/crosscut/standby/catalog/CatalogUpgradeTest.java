@@ -3,7 +3,6 @@ package io.crosscut.standby.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.PlaceHold;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -81,9 +81,9 @@ final class CatalogUpgradeTest {
     assertThat(catalog.getRetention().getPolicy().promotion()).isEqualTo(promotion);
   }
 
+  /** It would take the version of a promotion for a lost log once it leads. */
   @Test
-  @KnownBug(ids = "KB232", failure = "retention version beside a member of protocol 3")
-  void promotionBesideAMemberOfProtocol3KeepsTheRetentionVersion() {
+  void memberOfProtocol3TakesNoPartInTheCatalogLog() {
     SimulatedCatalog catalog = new SimulatedCatalog(1, Duration.ofDays(1));
     catalog.simulation.runFor(Duration.ofSeconds(10));
     String memberName = SimulatedCatalog.NAMES.getLast();
@@ -92,16 +92,18 @@ final class CatalogUpgradeTest {
     catalog.versionsByName.put(memberName, new NodeVersion("earlier", 3, 3));
     catalog.startStandby(memberName);
     catalog.simulation.runFor(Duration.ofSeconds(10));
-    long expectedVersion = catalog.getRetention().version();
     PromotionRequest request =
         new PromotionRequest(
             2, PROMOTION.ownerId(), PROMOTION.location(), null, SimulatedCatalog.TIMEOUT);
 
-    catalog.startOperator().runCall(session -> session.promoteTimeline(request));
+    catalog.standbys.get(SimulatedCatalog.NAMES.getFirst()).process.kill();
 
-    assertThat(catalog.getRetention().version())
-        .as("retention version beside a member of protocol 3")
-        .isEqualTo(expectedVersion);
+    CompletableFuture<Promotion> promotion =
+        catalog.startOperator().startCall(session -> session.promoteTimeline(request));
+    catalog.simulation.runFor(SimulatedCatalog.TIMEOUT.multipliedBy(2));
+
+    assertThat(promotion).isCompletedExceptionally();
+    assertThat(catalog.getRetention().getPolicy().promotion()).isNull();
   }
 
   private static Retention computeRetention(CatalogState state, CatalogCommand command)

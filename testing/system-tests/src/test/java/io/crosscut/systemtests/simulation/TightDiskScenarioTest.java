@@ -108,7 +108,6 @@ final class TightDiskScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB30", failure = "full at")
   void storesNewDataAfterARestartBesideTheDeltasOfALargerBase() {
     runUntilALargerBaseIsBuilt();
     for (int durationMs = 100; durationMs < 3000; durationMs += 50) {
