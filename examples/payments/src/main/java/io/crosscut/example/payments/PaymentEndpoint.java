@@ -82,13 +82,17 @@ final class PaymentEndpoint implements HttpHandler {
     } catch (EndedTimelineException e) {
       return new Response(HTTP_GONE, "this request paid nothing out: " + e.getMessage());
     } catch (UnverifiedImportException e) {
-      return new Response(HTTP_UNAVAILABLE, e.getMessage());
+      return new Response(HTTP_UNAVAILABLE, "try again later: " + e.getMessage());
     } catch (JacksonException | IllegalArgumentException e) {
       return new Response(HTTP_BAD_REQUEST, "invalid request: " + e.getMessage());
     }
     try {
       return service.processPayment(payment, scope);
-    } catch (CompletionException | UnverifiedImportException | IllegalArgumentException | JacksonException | IOException e) {
+    } catch (CompletionException
+        | UnverifiedImportException
+        | IllegalArgumentException
+        | JacksonException
+        | IOException e) {
       if (e.getCause() instanceof StandinException cause && cause.isTokenForged()) {
         return new Response(HTTP_BAD_REQUEST, "invalid request: " + cause.getMessage());
       }
