@@ -13,6 +13,7 @@ install_program() {
     # The dashboard's layout tests depend on the font.
     chromium) "${install[@]}" chromium fonts-dejavu-core ;;
     systemd-analyze) "${install[@]}" systemd ;;
+    xz) "${install[@]}" xz-utils ;;
     *) "${install[@]}" "$1" ;;
   esac
 }

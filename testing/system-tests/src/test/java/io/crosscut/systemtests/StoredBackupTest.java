@@ -1,6 +1,8 @@
 package io.crosscut.systemtests;
 
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static io.crosscut.systemtests.StoredArchives.assignFreePorts;
+import static io.crosscut.systemtests.StoredArchives.extractArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.CatalogClient;
@@ -13,21 +15,15 @@ import io.crosscut.client.CausalToken;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.codec.Json;
-import io.crosscut.platform.system.PortReservation;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.tls.CertificateAuthority;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standinclient.StandinClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongPredicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,14 +34,12 @@ import tools.jackson.databind.JsonNode;
  * Opens the data of every released format. {@code scripts/create-stored-backup} adds an archive.
  */
 class StoredBackupTest {
-  private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
-
   @TempDir Path directory;
 
   @ParameterizedTest
   @ValueSource(strings = "stored-backup-1.tar.gz")
   void restoresAndContinuesAStoredBackup(String archive) throws Exception {
-    extractArchive(archive);
+    extractArchive(archive, directory);
     ClusterConfig config = assignFreePorts(directory);
     CertificateAuthority.issueMissing(config);
     try (StandinClient client = new StandinClient(ServiceDirectories.fromConfig(config));
@@ -69,7 +63,7 @@ class StoredBackupTest {
   /** Release 1.0.0 was killed, and so is this one, right after each node has stored something. */
   @Test
   void continuesAPromotedTimelineAndItsWarmCopyAcrossKills() throws Exception {
-    extractArchive("stored-backup-1-promoted.tar.gz");
+    extractArchive("stored-backup-1-promoted.tar.gz", directory);
     Path promoted = directory.resolve("promoted");
     ClusterConfig config = assignFreePorts(directory, promoted);
     CertificateAuthority.issueMissing(config);
@@ -114,15 +108,6 @@ class StoredBackupTest {
         .parseJson();
   }
 
-  private void extractArchive(String archive) throws Exception {
-    Process extraction =
-        new ProcessBuilder(
-                "tar", "-xzf", "src/test/resources/" + archive, "-C", directory.toString())
-            .inheritIO()
-            .start();
-    assertThat(extraction.waitFor()).isZero();
-  }
-
   private void checkHeldCuts(Path cluster, String... names) throws Exception {
     for (String name : names) {
       JsonNode expected = Json.MAPPER.readTree(directory.resolve("expected/" + name + ".json"));
@@ -152,29 +137,6 @@ class StoredBackupTest {
     long epoch = context.getTimestamp().epoch();
     assertThat(epoch).isLessThan(1_000_000_000);
     waitUntil("cut " + epoch + " is saved", () -> catalog.getStatus().savedEpoch() >= epoch);
-  }
-
-  /** Replaces each address by the same one in all {@code clusters}, and returns the last file. */
-  private static ClusterConfig assignFreePorts(Path... clusters) throws IOException {
-    Map<String, String> replacements = new HashMap<>();
-    try (PortReservation ports = new PortReservation()) {
-      for (Path cluster : clusters) {
-        Path file = LocalCluster.getConfigFile(cluster);
-        StringBuilder text = new StringBuilder();
-        Matcher addresses = ADDRESS.matcher(Files.readString(file));
-        while (addresses.find()) {
-          if (!replacements.containsKey(addresses.group())) {
-            replacements.put(addresses.group(), ports.allocateAddress().toString());
-            // The spare of an agent takes the port after its http_address.
-            var _ = ports.allocateAddress();
-          }
-          addresses.appendReplacement(text, replacements.get(addresses.group()));
-        }
-        // Concurrent runs of this test have one cluster id, and so the same default directory.
-        Files.writeString(file, "control_directory = 'control'\n" + addresses.appendTail(text));
-      }
-    }
-    return ConfigFiles.read(LocalCluster.getConfigFile(clusters[clusters.length - 1]));
   }
 
   private JsonNode restoreCut(Path cluster, long epoch, String name) throws Exception {
