@@ -83,6 +83,12 @@ final class DurableImage implements LogImage.Listener {
             .anyMatch(base -> base.id.baseEpoch() < epoch && !isNeededByHold(base.id));
   }
 
+  /** Returns whether a base of {@code sequence} at or after {@code epoch} exists, even in part. */
+  boolean hasBaseFrom(SequenceId sequence, long epoch) {
+    return bases.values().stream()
+        .anyMatch(base -> base.id.getDeltas().equals(sequence) && base.id.baseEpoch() >= epoch);
+  }
+
   private boolean isNeededByHold(SequenceId base) {
     return expected.getRetention().heldEpochs().contains(base.baseEpoch())
         && expected.listShares(group).stream()
@@ -105,13 +111,29 @@ final class DurableImage implements LogImage.Listener {
     Topology topology = expected.getTopology();
     if (storedCuts == null || topology != storedCutsTopology) {
       storedCutsTopology = topology;
-      storedCuts = IntervalSet.ofRange(1, topology.sources().isEmpty() ? 0 : Topology.MAX_EPOCH);
-      for (ExpectedBackup.Share share : expected.listShares(group)) {
-        storedCuts =
-            storedCuts.subtract(share.epochs().subtract(findReproducibleEpochs(share.sequence())));
-      }
+      storedCuts = computeCuts(Map.of());
     }
     return storedCuts;
+  }
+
+  /** Returns the cuts that the disk would have if it also had the deltas {@code addedEpochs}. */
+  IntervalSet computeCuts(Map<SequenceId, IntervalSet> addedEpochs) {
+    IntervalSet cuts =
+        IntervalSet.ofRange(1, expected.getTopology().sources().isEmpty() ? 0 : Topology.MAX_EPOCH);
+    for (ExpectedBackup.Share share : expected.listShares(group)) {
+      IntervalSet deltaEpochs =
+          deltas
+              .getCompleteEpochs(share.sequence())
+              .unite(addedEpochs.getOrDefault(share.sequence(), IntervalSet.EMPTY));
+      cuts =
+          cuts.subtract(
+              share.epochs().subtract(findReproducibleEpochs(share.sequence(), deltaEpochs)));
+    }
+    return cuts;
+  }
+
+  LogImage getDeltaLog() {
+    return deltas;
   }
 
   /**
@@ -194,7 +216,7 @@ final class DurableImage implements LogImage.Listener {
         .formatted(state.watermark().epoch(), getStoredCuts(), deltas, bases.keySet());
   }
 
-  private IntervalSet findReproducibleEpochs(SequenceId sequence) {
+  private IntervalSet findReproducibleEpochs(SequenceId sequence, IntervalSet deltaEpochs) {
     Stream<Long> baseEpochs =
         bases.values().stream()
             .filter(base -> base.id.getDeltas().equals(sequence) && base.isComplete())
@@ -202,10 +224,7 @@ final class DurableImage implements LogImage.Listener {
     return Stream.concat(
             baseEpochs,
             Stream.of(sequence.generation() - 1).filter(_ -> expected.startsEmpty(sequence)))
-        .map(
-            start ->
-                IntervalSet.ofRange(
-                    start, deltas.getCompleteEpochs(sequence).findFirstAbsent(start + 1) - 1))
+        .map(start -> IntervalSet.ofRange(start, deltaEpochs.findFirstAbsent(start + 1) - 1))
         .reduce(IntervalSet.EMPTY, IntervalSet::unite);
   }
 

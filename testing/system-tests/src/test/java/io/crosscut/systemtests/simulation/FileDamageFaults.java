@@ -118,7 +118,13 @@ final class FileDamageFaults {
           .forEach(node -> node.getProcess().kill());
     }
     Disk disk = host.getDisk().openDurableView();
-    List<Path> files = listFiles(disk, owner.dataDirectory()).stream().filter(filter).toList();
+    // The durable view still has a file whose deletion was not synced before the kill.
+    List<Path> presentFiles = listFiles(host.getDisk().openDirectly(), owner.dataDirectory());
+    List<Path> files =
+        listFiles(disk, owner.dataDirectory()).stream()
+            .filter(presentFiles::contains)
+            .filter(filter)
+            .toList();
     if (files.isEmpty()) {
       return new Damage(host, "no file");
     }
@@ -170,7 +176,7 @@ final class FileDamageFaults {
       throw new UncheckedIOException(e);
     }
     if (owner instanceof NodeConfig.StandbyConfig) {
-      system.checker.recordDiskLoss(owner.name());
+      system.checker.recordErasedRange(owner.name());
     }
     return new Damage(host, "%s from offset %d of %s".formatted(method, offset, segment));
   }

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standby.store.NodeState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,10 @@ final class GroupImage {
     StandbyConfig config;
     DurableImage image;
     IntervalSet lostCuts = IntervalSet.EMPTY;
+
+    /** The checkpointed deltas that a fault has erased. The node cannot know until it reads one. */
+    final Map<SequenceId, IntervalSet> erasedEpochs = new LinkedHashMap<>();
+
     Watermark lostWatermark = Watermark.NONE;
     Watermark watermarkBeforeDamage = Watermark.NONE;
 
@@ -79,8 +85,26 @@ final class GroupImage {
     replica.lostCuts = replica.lostCuts.unite(replica.image.getStoredCuts());
     replica.lostWatermark = replica.lostWatermark.getMaximum(replica.image.getState().watermark());
     replica.hasStartedRecovery = false;
+    replica.erasedEpochs.clear();
     expected.epochRecords.recordStandbyDiskLoss(replica.image);
     replica.image = new DurableImage(getDisk(replica), replica.config, expected);
+  }
+
+  /** Call this after a fault has erased a range of a log, instead of {@link #recordDiskLoss}. */
+  void recordErasedRange(String standby) {
+    Map<SequenceId, IntervalSet> checkpointedEpochs;
+    try {
+      checkpointedEpochs = getImage(standby).getDeltaLog().listCheckpointedEpochs();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    recordDiskLoss(standby);
+    replicas.get(standby).erasedEpochs.putAll(checkpointedEpochs);
+  }
+
+  /** Returns whether a node lacks a delta of which only a verification tells it. */
+  boolean hasErasedDeltas() {
+    return replicas.values().stream().anyMatch(replica -> !replica.erasedEpochs.isEmpty());
   }
 
   /** Damage is not visible in the images, so it counts as a copy until its repair. */
@@ -111,6 +135,13 @@ final class GroupImage {
     IntervalSet onOneDisk = IntervalSet.EMPTY;
     IntervalSet onTwoDisks = IntervalSet.EMPTY;
     for (Replica replica : replicas.values()) {
+      if (!replica.erasedEpochs.isEmpty()) {
+        LogImage log = replica.image.getDeltaLog();
+        replica.erasedEpochs.replaceAll(
+            (sequence, epochs) -> epochs.subtract(log.getCompleteEpochs(sequence)));
+        replica.erasedEpochs.values().removeIf(IntervalSet::isEmpty);
+        replica.lostCuts = replica.lostCuts.unite(replica.image.computeCuts(replica.erasedEpochs));
+      }
       replica.lostCuts = replica.lostCuts.intersect(needed).subtract(replica.image.getStoredCuts());
       IntervalSet held = replica.image.getStoredCuts().unite(replica.lostCuts);
       onTwoDisks = onTwoDisks.unite(onOneDisk.intersect(held));

@@ -106,6 +106,21 @@ final class LogImage {
         .toList();
   }
 
+  /** Returns the complete deltas that precede the checkpoint, and that no recovery reads again. */
+  Map<SequenceId, IntervalSet> listCheckpointedEpochs() throws IOException {
+    Map<SequenceId, IntervalSet> epochs = new LinkedHashMap<>(completeEpochs);
+    long endPosition = readCheckpointPosition();
+    frames.forEach(
+        (key, frame) -> {
+          if (frame.position() >= endPosition && key.set().kind() == FrameSetId.Kind.MANIFEST) {
+            epochs.computeIfPresent(
+                key.sequence(),
+                (_, complete) -> complete.subtract(IntervalSet.EMPTY.add(key.set().getEpoch())));
+          }
+        });
+    return epochs;
+  }
+
   /** Does nothing if the log lacks the frame. */
   void damageFrame(SimulatedDisk target, FrameKey key) throws IOException {
     if (!frames.containsKey(key)) {

@@ -62,6 +62,7 @@ final class LostCopyFaults {
         "P3: cuts %s are reported as lost, but no copy of a cut after %d was lost or damaged",
         findUnexplainedCuts(),
         lastRepairEpoch);
+    recordDestroyedHolds();
     system.simulation.schedule(REPORT_CHECK_INTERVAL.toNanos(), this::checkReportsRepeatedly);
   }
 
@@ -79,10 +80,29 @@ final class LostCopyFaults {
   void recordDestroyedHolds() {
     long floorEpoch = system.checker.expected.getRetention().floorEpoch();
     IntervalSet lostCuts =
-        system.getLatestReading().getLostCuts().getEpochs().subtract(findUnexplainedCuts());
+        destroyedFrames.stream()
+            .map(this::findIrreparableCuts)
+            .reduce(
+                system.getLatestReading().getLostCuts().getEpochs().subtract(findUnexplainedCuts()),
+                IntervalSet::unite);
     system.checker.destroyedCuts =
         system.checker.destroyedCuts.unite(
             lostCuts.intersect(IntervalSet.ofRange(1, lostCuts.findFirstAbsent(floorEpoch) - 1)));
+  }
+
+  /**
+   * Returns the saved cuts that need {@code frame}, which is of a delta, because no standby has a
+   * later base. The standbys can delete their remains before a reader has reported them.
+   */
+  private IntervalSet findIrreparableCuts(FrameKey frame) {
+    boolean mayBeReplaced =
+        frame.sequence().isBase()
+            || system.getLayout().listStandbys().stream()
+                .map(system.checker::getImage)
+                .anyMatch(image -> image.hasBaseFrom(frame.sequence(), frame.set().getEpoch()));
+    return mayBeReplaced
+        ? IntervalSet.EMPTY
+        : findDependentCuts(frame).intersect(system.checker.getRestorableCuts());
   }
 
   private void releaseLostHolds(OperatorActions operator) {

@@ -289,21 +289,30 @@ final class SeededRun {
   /** A verification during the faults may not have reached the damaged node. */
   private void repairDamage() {
     if (trace.stream().anyMatch(line -> line.contains("_DAMAGE"))) {
+      if (system.getLayout().listStandbys().stream()
+          .map(system.checker::getGroupOf)
+          .anyMatch(GroupImage::hasErasedDeltas)) {
+        verifyStandbys();
+      }
       // A verification reads only complete deltas, and the damaged frame's may still lack others.
       system.runUntilReplicated(system.checker.getSavedEpoch(), TIMEOUT);
-      awaitPendingWrites();
-      Set<String> unverifiedStandbys = new HashSet<>(system.getLayout().listStandbys());
-      for (String standby : system.getLayout().listStandbys()) {
-        operator
-            .getOperator()
-            .awaitVerification(
-                standby,
-                new Verify(simulation.getRandom().nextLong()),
-                () -> unverifiedStandbys.remove(standby));
-      }
-      system.runUntil("every standby has verified its store", unverifiedStandbys::isEmpty, TIMEOUT);
-      simulation.runFor(OBSERVATION_TIME);
+      verifyStandbys();
     }
+  }
+
+  private void verifyStandbys() {
+    awaitPendingWrites();
+    Set<String> unverifiedStandbys = new HashSet<>(system.getLayout().listStandbys());
+    for (String standby : system.getLayout().listStandbys()) {
+      operator
+          .getOperator()
+          .awaitVerification(
+              standby,
+              new Verify(simulation.getRandom().nextLong()),
+              () -> unverifiedStandbys.remove(standby));
+    }
+    system.runUntil("every standby has verified its store", unverifiedStandbys::isEmpty, TIMEOUT);
+    simulation.runFor(OBSERVATION_TIME);
   }
 
   /**
