@@ -33,8 +33,11 @@ final class CutClosure {
   /** The sources whose new history starts in this cut, after the loss of a disk. */
   final List<ExpectedSource> reseededSources = new ArrayList<>();
 
-  /** A request lacked a proof or a MAC, or its service had no key (rule 22). */
+  /** A write has a dependency that its service was not able to log (rule 22). */
   boolean hasUntrackedWrite;
+
+  /** A proof lacks its MAC or names a position in a base, or the cut starts with a seeded base. */
+  boolean mayHaveUncheckedProof;
 
   private final ExpectedBackup expected;
   private final Map<ExpectedSource, Lineage.Prefix> content;
@@ -43,11 +46,24 @@ final class CutClosure {
     this.expected = expected;
     this.epoch = epoch;
     this.content = content;
+    mayHaveUncheckedProof = expected.startsSeededGeneration(epoch);
   }
 
   /** Adds a write of {@code timeline} that the preceding cut lacks, and checks P2 for it. */
   void addWrite(int timeline, Write write) {
-    hasUntrackedWrite |= !write.isTracked();
+    boolean isTracked = !write.omitsProofs;
+    for (WriteProof proof : write.proofs) {
+      ExpectedSource source = expected.getSource(timeline, proof.source());
+      Write proven = source.findProvenWrite(proof);
+      boolean isAuthentic = proven != null && write.serviceHadKey && proof.mac() != 0;
+      isTracked &= isAuthentic || proven == null;
+      mayHaveUncheckedProof |= isAuthentic ? isCompacted(proven) : proof.fingerprint() != 0;
+      if (proven != null && isLost(source, proven)) {
+        missingWrites.add(
+            new MissingWrite(write, source, proven, /* isProven= */ true, isAuthentic));
+      }
+    }
+    hasUntrackedWrite |= !isTracked;
     for (Write dependency : write.dependencies) {
       ExpectedSource source = expected.getSource(timeline, dependency.source);
       if (!content.get(source).contains(dependency)) {
@@ -58,15 +74,7 @@ final class CutClosure {
             write,
             dependency);
         missingWrites.add(
-            new MissingWrite(write, source, dependency, /* isProven= */ false, write.isTracked()));
-      }
-    }
-    for (WriteProof proof : write.proofs) {
-      ExpectedSource source = expected.getSource(timeline, proof.source());
-      Write proven = source.findProvenWrite(proof);
-      if (proven != null && isLost(source, proven)) {
-        boolean isTracked = write.serviceHadKey && proof.mac() != 0;
-        missingWrites.add(new MissingWrite(write, source, proven, /* isProven= */ true, isTracked));
+            new MissingWrite(write, source, dependency, /* isProven= */ false, isTracked));
       }
     }
   }
@@ -74,6 +82,14 @@ final class CutClosure {
   /** Returns whether the cut has {@code write} of {@code source}. */
   boolean containsWrite(ExpectedSource source, Write write) {
     return content.get(source).contains(write);
+  }
+
+  /**
+   * Returns whether a standby may have deleted the fingerprint at the position of {@code write}.
+   */
+  private boolean isCompacted(Write write) {
+    return expected.isPositionInCut(
+        write.source, write.position, expected.getRetention().floorEpoch());
   }
 
   private boolean isLost(ExpectedSource source, Write write) {

@@ -112,6 +112,13 @@ final class ExpectedBackup {
             .allMatch(source -> getVerifier(source.getSequenceAt(epoch)).isSealedAt(epoch));
   }
 
+  /** Returns whether cut {@code epoch} is the first of a generation that starts with a base. */
+  boolean startsSeededGeneration(long epoch) {
+    return topology.listSourcesAt(epoch).stream()
+        .map(source -> source.getGenerationAt(epoch))
+        .anyMatch(generation -> generation.firstEpoch() == epoch && !generation.startsEmpty());
+  }
+
   boolean isInCut(ExpectedSource source, long epoch) {
     return topology.listSourcesAt(epoch).stream()
         .anyMatch(history -> history.hasIdentity(source.timeline, source.name));

@@ -1,6 +1,5 @@
 package io.crosscut.systemtests.simulation;
 
-import io.crosscut.protocol.frame.CommitIndex;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.systemtests.simulation.CutClosure.MissingWrite;
@@ -14,7 +13,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
 
 /**
  * Derives from the true history which cuts must be flagged (rules 20 and 21), and compares the
@@ -36,7 +34,6 @@ final class FlagOracle {
   final NavigableSet<Long> confirmedAcknowledgements = new TreeSet<>();
 
   private final ExpectedBackup expected;
-  private final LongSupplier retentionEpochCount;
   private final NavigableSet<Long> savedEpochs = new TreeSet<>();
 
   /** The flags that must be stored before their first cut is saved. */
@@ -53,9 +50,8 @@ final class FlagOracle {
 
   private CutFlags checkedFlags = CutFlags.NONE;
 
-  FlagOracle(ExpectedBackup expected, LongSupplier retentionEpochCount) {
+  FlagOracle(ExpectedBackup expected) {
     this.expected = expected;
-    this.retentionEpochCount = retentionEpochCount;
   }
 
   /** Adds the next saved cut. Call {@link #checkStoredFlags} afterwards. */
@@ -123,22 +119,13 @@ final class FlagOracle {
             epoch,
             listedEpochs.getOrDefault(missing.lost(), epoch),
             missing.toString());
-    if (!missing.isTracked() || areRunsCompacted(epoch, missing.lost())) {
+    if (!missing.isTracked()) {
       if (!missing.isProven()) {
         lateFlags.putIfAbsent(missing.source(), flag);
       }
     } else if (requiredWrites.add(missing.lost())) {
       requiredFlags.add(flag);
     }
-  }
-
-  /** With a very short retention, no stored delta may have the runs of the compacted base. */
-  private boolean areRunsCompacted(long epoch, Write lost) {
-    long floorEpoch = expected.getRetention().floorEpoch();
-    return retentionEpochCount.getAsLong() < CommitIndex.RUN_LIST_INTERVAL
-        && floorEpoch > 0
-        && floorEpoch >= epoch - epoch % CommitIndex.RUN_LIST_INTERVAL
-        && expected.isPositionInCut(lost.source, lost.position, floorEpoch);
   }
 
   private void checkFlags(CutFlags flags, NavigableSet<Long> epochs) {

@@ -287,6 +287,9 @@ final class ModelService {
     }
     Write write = pending.write();
     write.serviceHadKey = control.load(ControlBlock.Field.FIRST_ENFORCED_EPOCH) != 0;
+    if (write.omitsProofs) {
+      log.markUntracked(token.epoch());
+    }
     log.addDependencies(evidence.verifyDependencies(write.proofs));
     write.position =
         log.appendRecord(

@@ -81,6 +81,7 @@ abstract class PaymentScenario extends Scenario {
     row = writeRecord(database, rowService, HybridTimestamp.ZERO, 1);
     message = submitRecord(queue, region.getService(queue.name), row.replyClock, 1);
     message.proofs = sendsDependencies ? List.of(row.replyProof) : List.of();
+    message.omitsProofs = !sendsDependencies;
     awaitAcknowledgement(message);
   }
 

@@ -59,7 +59,7 @@ final class PromiseChecker {
   PromiseChecker(Simulation simulation, ClusterConfig config) {
     this.simulation = simulation;
     minRetention = config.getRetention();
-    flags = new FlagOracle(expected, () -> minRetention.dividedBy(config.getEpochInterval()));
+    flags = new FlagOracle(expected);
     breaks = new BreakChecker(expected, flags);
     savedCuts = new SavedCuts(simulation, expected, flags);
     StandbyConfig.indexByGroup(config.standbys()).values().forEach(this::addGroup);
@@ -136,6 +136,13 @@ final class PromiseChecker {
     checkDisks();
   }
 
+  /** Call this when a fault has erased the end of a log segment of {@code standby}. */
+  void recordErasedRange(String standby) {
+    getGroupOf(standby).recordErasedRange(standby);
+    changedGroups.add(getGroupOf(standby));
+    checkDisks();
+  }
+
   /** Checks a reading that was requested when {@code earlier} had been announced. */
   void checkReading(WatermarkReader.Reading reading, Watermark earlier, long readerNanos) {
     Watermark watermark = reading.watermark();
@@ -173,6 +180,7 @@ final class PromiseChecker {
           watermark.savedEpochs().subtract(saved.savedEpochs()).isEmpty(),
           "rule 16: cut %d was announced, but a promotion has dropped it",
           watermark.epoch());
+      savedCuts.untrackedCuts.checkWatermark(watermark);
       maxLossWindowNanos = getMaxLossWindowNanos();
       announced = announced.getMaximum(watermark);
     }
@@ -224,6 +232,7 @@ final class PromiseChecker {
         "rule 14: the floor has passed one of the leased cuts %s",
         leasedEpochs);
     savedCuts.checkExpiry(expected.getRetention().floorEpoch(), minRetention);
+    savedCuts.untrackedCuts.checkWatermark(saved);
     flags.checkStoredFlags();
     breaks.checkClosedCutIsRestorable(saved.savedEpochs());
   }

@@ -2,12 +2,10 @@ package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
 
-import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,6 +13,8 @@ import java.util.TreeMap;
 /** The content of every saved cut, checked for closure and containment when it is added. */
 final class SavedCuts {
   private record SavedCut(Map<ExpectedSource, Lineage.Prefix> content, long savedAtNanos) {}
+
+  final UntrackedCutChecker untrackedCuts = new UntrackedCutChecker();
 
   private final Simulation simulation;
   private final ExpectedBackup expected;
@@ -58,6 +58,7 @@ final class SavedCuts {
               .subList(checkedCount, prefix.count())
               .forEach(write -> closure.addWrite(source.timeline, write));
         });
+    untrackedCuts.addCut(closure);
     flags.addCut(closure);
   }
 
@@ -120,10 +121,7 @@ final class SavedCuts {
   }
 
   private boolean canFollowGap(long epoch) {
-    List<SourceHistory> sources = expected.getTopology().listSourcesAt(epoch);
-    return sources.getFirst().getFirstEpoch() == epoch
-        || sources.stream()
-            .map(source -> source.getGenerationAt(epoch))
-            .anyMatch(generation -> generation.firstEpoch() == epoch && !generation.startsEmpty());
+    return expected.getTopology().listSourcesAt(epoch).getFirst().getFirstEpoch() == epoch
+        || expected.startsSeededGeneration(epoch);
   }
 }

@@ -64,11 +64,6 @@ final class Write {
     this.dependencies = dependencies;
   }
 
-  /** Returns whether the service was able to log every dependency of this write (rule 22). */
-  boolean isTracked() {
-    return !omitsProofs && proofs.stream().allMatch(proof -> serviceHadKey && proof.mac() != 0);
-  }
-
   boolean hasContent(int otherStreamIndex, byte[] bytes, int offset, int length) {
     return streamIndex == otherStreamIndex
         && Arrays.equals(mutations, 0, mutations.length, bytes, offset, offset + length);
