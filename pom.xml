@@ -34,11 +34,14 @@
     <module>connectors/external-client</module>
     <module>connectors/postgres</module>
     <module>connectors/postgres-client</module>
+    <module>connectors/s3</module>
+    <module>connectors/s3-client</module>
     <module>connectors/standin</module>
     <module>connectors/standin-client</module>
     <module>testing/kafka-server</module>
     <module>testing/known-bugs</module>
     <module>testing/postgres-server</module>
+    <module>testing/s3-server</module>
     <module>testing/server-support</module>
     <module>testing/simulation</module>
     <module>testing/bench</module>
@@ -50,6 +53,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <aws.version>2.59.7</aws.version>
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <!-- Only the client libraries are published. -->

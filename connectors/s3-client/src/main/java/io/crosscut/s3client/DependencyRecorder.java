@@ -1,0 +1,101 @@
+package io.crosscut.s3client;
+
+import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.externalclient.DependencyContext.PendingWrite;
+import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.s3client.JournalEntry.Kind;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Applies rule 24 to the requests of one context on one bucket. */
+record DependencyRecorder(BucketNames names, DependencyContext context, JournalPublisher journal) {
+  /** More dependencies than this go to the journal, and the context keeps only that position. */
+  private static final int MAX_DEPENDENCY_COUNT = 64;
+
+  /** Returns the metadata of a single-request upload, with the context's token. */
+  Map<String, String> addToken(String key, Map<String, String> metadata) {
+    Map<String, String> result =
+        MetadataToken.addToken(names.bucket(), key, metadata, context.getToken());
+    if (result.containsKey(MetadataToken.METADATA_KEY) || !recordIntent(List.of(key))) {
+      return result;
+    }
+    // The intent's position has replaced the dependencies, so the token may fit now.
+    return MetadataToken.addToken(names.bucket(), key, metadata, context.getToken());
+  }
+
+  /**
+   * Journals the token of a write that cannot carry it, and returns whether that was acknowledged.
+   */
+  boolean recordIntent(List<String> keys) {
+    return journal.awaitAcknowledgement(publishToken(Kind.INTENT, keys));
+  }
+
+  /** Journals acknowledged writes without waiting. Until then the context names the versions. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The agent's listing finds what is not journaled.
+  void recordWrites(List<VersionReference> versions) {
+    List<String> itemIds = formatItemIds(versions);
+    if (itemIds.size() > MAX_DEPENDENCY_COUNT) {
+      recordInJournal(Kind.WRITE, context.getToken(), itemIds);
+    } else if (!itemIds.isEmpty()) {
+      addItems(itemIds);
+      publishToken(Kind.WRITE, itemIds);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // After a failure the context keeps its items.
+  void recordReads(List<VersionReference> versions) {
+    List<String> itemIds = formatItemIds(versions);
+    if (itemIds.size() > MAX_DEPENDENCY_COUNT) {
+      recordInJournal(Kind.READ, DependencyToken.EMPTY, itemIds);
+      return;
+    }
+    // A context that only reads would otherwise reach its size limit.
+    int previousCount = context.getToken().dependencies().size();
+    addItems(itemIds);
+    if (context.getToken().dependencies().size() / MAX_DEPENDENCY_COUNT
+        > previousCount / MAX_DEPENDENCY_COUNT) {
+      publishToken(Kind.INTENT, List.of());
+    }
+  }
+
+  private void recordInJournal(Kind kind, DependencyToken token, List<String> itemIds) {
+    if (!journal.awaitAcknowledgement(
+        publishEntries(kind, token, itemIds).thenAccept(context::addDependency))) {
+      addItems(itemIds);
+    }
+  }
+
+  /** Publishes the context's token, which the acknowledged position then replaces. */
+  private CompletableFuture<Void> publishToken(Kind kind, List<String> items) {
+    PendingWrite write = context.startWrite();
+    return publishEntries(kind, write.getToken(), items).thenAccept(write::recordAcknowledgement);
+  }
+
+  /** Publishes as many entries as {@code items} need. The result is the highest position. */
+  private CompletableFuture<PositionDependency> publishEntries(
+      Kind kind, DependencyToken token, List<String> items) {
+    int count = Math.min(items.size(), JournalEntry.MAX_ITEM_COUNT);
+    CompletableFuture<PositionDependency> first =
+        journal.publishEntry(names, new JournalEntry(kind, token, items.subList(0, count)));
+    return count == items.size()
+        ? first
+        : first.thenCombine(
+            publishEntries(kind, token, items.subList(count, items.size())),
+            (left, right) -> left.position() > right.position() ? left : right);
+  }
+
+  private void addItems(List<String> itemIds) {
+    itemIds.forEach(
+        itemId -> context.addDependency(new ItemDependency(names.objectStreamId(), itemId)));
+  }
+
+  private static List<String> formatItemIds(List<VersionReference> versions) {
+    return versions.stream()
+        .filter(version -> !version.isDirectoryPlaceholder())
+        .map(VersionReference::formatItemId)
+        .toList();
+  }
+}

@@ -1,0 +1,283 @@
+package io.crosscut.s3client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.externalclient.DependencyToken;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.SdkRequest;
+import software.amazon.awssdk.core.SdkResponse;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.DeletedObject;
+import software.amazon.awssdk.services.s3.model.GetObjectAttributesResponse;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Request;
+
+/** Maps the SDK's requests and replies to a {@link DependencyRecorder}. For synchronous clients. */
+final class TrackingInterceptor implements ExecutionInterceptor {
+  /**
+   * One call of the application.
+   *
+   * @param request as the application built it, before other interceptors
+   */
+  private record Call(S3Request request, DependencyContext context) {
+    Optional<String> findField(String name) {
+      return request.getValueForField(name, String.class);
+    }
+  }
+
+  private static final ExecutionAttribute<Call> CALL = new ExecutionAttribute<>("CrosscutCall");
+  private static final String VERSION_HEADER = "x-amz-version-id";
+
+  /** Not modified, not found, a delete marker, a conflict, a failed condition, a bad range. */
+  private static final Set<Integer> REVEALING_STATUS_CODES = Set.of(304, 404, 405, 409, 412, 416);
+
+  private final Map<String, BucketNames> buckets;
+  private final Supplier<DependencyContext> contexts;
+  private final JournalPublisher journal;
+  private final ListingTracker listings = new ListingTracker();
+  private volatile @Nullable S3Client client;
+
+  TrackingInterceptor(
+      Map<String, BucketNames> buckets,
+      Supplier<DependencyContext> contexts,
+      JournalPublisher journal) {
+    this.buckets = buckets;
+    this.contexts = contexts;
+    this.journal = journal;
+  }
+
+  void setClient(S3Client client) {
+    this.client = client;
+  }
+
+  @Override
+  public void beforeExecution(Context.BeforeExecution execution, ExecutionAttributes attributes) {
+    if (attributes.getAttribute(VersionLookup.IS_LOOKUP) == null
+        && execution.request() instanceof S3Request request) {
+      attributes.putAttribute(CALL, new Call(request, contexts.get()));
+    }
+  }
+
+  @Override
+  public SdkRequest modifyRequest(Context.ModifyRequest execution, ExecutionAttributes attributes) {
+    SdkRequest request = execution.request();
+    Call call = attributes.getAttribute(CALL);
+    DependencyRecorder recorder = findRecorder(call);
+    if (recorder == null) {
+      return request;
+    }
+    if (request instanceof PutObjectRequest put) {
+      return put.toBuilder().metadata(recorder.addToken(put.key(), put.metadata())).build();
+    }
+    if (request instanceof CreateMultipartUploadRequest upload) {
+      // The token is incomplete, because the parts can depend on more than the start does.
+      DependencyToken token = new DependencyToken(call.context().getToken().dependencies(), false);
+      return upload.toBuilder()
+          .metadata(MetadataToken.addToken(upload.bucket(), upload.key(), upload.metadata(), token))
+          .build();
+    }
+    if (request instanceof CopyObjectRequest) {
+      recordCopySource(call, null);
+    }
+    List<String> keys = listWrittenKeys(call);
+    if (!keys.isEmpty()) {
+      recorder.recordIntent(keys);
+    }
+    return request;
+  }
+
+  /** Runs before a response transformer can pass an object's bytes to the application. */
+  @Override
+  public SdkResponse modifyResponse(
+      Context.ModifyResponse execution, ExecutionAttributes attributes) {
+    SdkResponse response = execution.response();
+    Call call = attributes.getAttribute(CALL);
+    DependencyRecorder recorder = findRecorder(call);
+    if (recorder == null) {
+      return response;
+    }
+    if (response instanceof GetObjectResponse object) {
+      recordRead(call, recorder, object.versionId(), object.lastModified());
+      return object.toBuilder().metadata(MetadataToken.removeToken(object.metadata())).build();
+    }
+    if (response instanceof HeadObjectResponse object) {
+      recordRead(call, recorder, object.versionId(), object.lastModified());
+      return object.toBuilder().metadata(MetadataToken.removeToken(object.metadata())).build();
+    }
+    if (response instanceof GetObjectAttributesResponse object) {
+      recordRead(call, recorder, object.versionId(), object.lastModified());
+    }
+    return response;
+  }
+
+  /** Runs after the connection was released, so a lookup cannot exhaust the pool. */
+  @Override
+  public void afterExecution(Context.AfterExecution execution, ExecutionAttributes attributes) {
+    Call call = attributes.getAttribute(CALL);
+    if (call == null) {
+      return;
+    }
+    SdkResponse response = execution.response();
+    recordCopySource(
+        call, response.getValueForField("CopySourceVersionId", String.class).orElse(null));
+    DependencyRecorder recorder = findRecorder(call);
+    if (recorder == null) {
+      return;
+    }
+    VersionLookup lookup = createLookup(call, recorder);
+    if (response instanceof ListObjectsV2Response page) {
+      listings.recordPage(lookup, (ListObjectsV2Request) call.request(), page);
+    } else if (response instanceof ListObjectsResponse page) {
+      listings.recordPage(lookup, (ListObjectsRequest) call.request(), page);
+    } else if (response instanceof ListObjectVersionsResponse page) {
+      recorder.recordReads(VersionLookup.listReferences(page));
+      if (!page.commonPrefixes().isEmpty()) {
+        call.context().recordOmission();
+      }
+    } else if (response instanceof DeleteObjectsResponse result) {
+      recordDeletions(call, lookup, result);
+    } else {
+      for (String key : listWrittenKeys(call)) {
+        Optional<String> versionId = execution.httpResponse().firstMatchingHeader(VERSION_HEADER);
+        if (versionId.isPresent()) {
+          recorder.recordWrites(List.of(new VersionReference(key, versionId.get(), 0)));
+        } else {
+          lookup.recordKey(key);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onExecutionFailure(
+      Context.FailedExecution execution, ExecutionAttributes attributes) {
+    Call call = attributes.getAttribute(CALL);
+    SdkHttpResponse response = execution.httpResponse().orElse(null);
+    if (call == null
+        || response == null
+        || !REVEALING_STATUS_CODES.contains(response.statusCode())) {
+      return;
+    }
+    recordCopySource(call, null);
+    DependencyRecorder recorder = findRecorder(call);
+    Optional<String> key = call.findField("Key");
+    if (recorder == null || key.isEmpty()) {
+      return;
+    }
+    Optional<String> versionId = response.firstMatchingHeader(VERSION_HEADER);
+    if (response.statusCode() != 404) {
+      createLookup(call, recorder).recordKey(key.get());
+    } else if (versionId.isPresent()) {
+      // A 404 names the delete marker. Without one, the key has never existed.
+      recordRead(call, recorder, versionId.get(), null);
+    }
+  }
+
+  /** Returns the keys that get a new version or delete marker from {@code call}. */
+  private static List<String> listWrittenKeys(Call call) {
+    S3Request request = call.request();
+    if (request instanceof DeleteObjectsRequest batch && batch.delete() != null) {
+      return batch.delete().objects().stream()
+          .filter(object -> object.versionId() == null)
+          .map(ObjectIdentifier::key)
+          .toList();
+    }
+    if (request instanceof CopyObjectRequest) {
+      return call.findField("DestinationKey").or(() -> call.findField("Key")).stream().toList();
+    }
+    boolean isWrite =
+        request instanceof PutObjectRequest
+            || request instanceof CompleteMultipartUploadRequest
+            || (request instanceof DeleteObjectRequest delete && delete.versionId() == null);
+    return isWrite ? call.findField("Key").stream().toList() : List.of();
+  }
+
+  private static void recordRead(
+      Call call,
+      DependencyRecorder recorder,
+      @Nullable String versionId,
+      @Nullable Instant lastModified) {
+    String key = call.findField("Key").orElseThrow();
+    recorder.recordReads(List.of(VersionReference.createReference(key, versionId, lastModified)));
+  }
+
+  /** A quiet request's reply names no delete markers, so those are looked up. */
+  private static void recordDeletions(
+      Call call, VersionLookup lookup, DeleteObjectsResponse result) {
+    Set<String> remainingKeys = new HashSet<>(listWrittenKeys(call));
+    result.errors().forEach(error -> remainingKeys.remove(error.key()));
+    List<VersionReference> markers = new ArrayList<>();
+    for (DeletedObject deleted : result.deleted()) {
+      if (deleted.versionId() == null
+          && deleted.deleteMarkerVersionId() != null
+          && remainingKeys.remove(deleted.key())) {
+        markers.add(new VersionReference(deleted.key(), deleted.deleteMarkerVersionId(), 0));
+      }
+    }
+    lookup.recorder().recordWrites(markers);
+    remainingKeys.forEach(lookup::recordKey);
+  }
+
+  /** Records that {@code call}, if it is a copy, reads its source. */
+  private void recordCopySource(Call call, @Nullable String copiedVersionId) {
+    if (call.findField("CopySource").isPresent()) {
+      // The deprecated form, which has the bucket, key and version in one encoded text.
+      call.context().recordOmission();
+    }
+    BucketNames names = call.findField("SourceBucket").map(buckets::get).orElse(null);
+    Optional<String> key = call.findField("SourceKey");
+    if (names == null || key.isEmpty()) {
+      return;
+    }
+    DependencyRecorder recorder = new DependencyRecorder(names, call.context(), journal);
+    if (copiedVersionId == null) {
+      createLookup(call, recorder).recordKey(key.get());
+    } else {
+      recorder.recordReads(List.of(new VersionReference(key.get(), copiedVersionId, 0)));
+    }
+  }
+
+  /** Returns null for a lookup, and for a bucket that is not backed up. */
+  private @Nullable DependencyRecorder findRecorder(@Nullable Call call) {
+    if (call == null) {
+      return null;
+    }
+    return call.findField("DestinationBucket")
+        .or(() -> call.findField("Bucket"))
+        .map(buckets::get)
+        .map(names -> new DependencyRecorder(names, call.context(), journal))
+        .orElse(null);
+  }
+
+  private VersionLookup createLookup(Call call, DependencyRecorder recorder) {
+    return new VersionLookup(requireNonNull(client), call.request(), recorder);
+  }
+}

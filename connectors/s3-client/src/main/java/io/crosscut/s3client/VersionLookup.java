@@ -1,0 +1,108 @@
+package io.crosscut.s3client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.S3Request;
+
+/**
+ * Finds the versions behind a reply that names none, by listing them after that reply. If it
+ * cannot, it records an omission.
+ *
+ * @param origin the application's request, whose credentials and timeouts the listing takes
+ */
+record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recorder) {
+  /** Marks the requests of this class, which the interceptor must not track. */
+  static final ExecutionAttribute<Boolean> IS_LOOKUP = new ExecutionAttribute<>("CrosscutIsLookup");
+
+  private static final int MAX_PAGE_COUNT = 4;
+  private static final int PAGE_SIZE = 1000;
+
+  /** Covers the version that a reply has shown, and those written since. */
+  private static final int RECENT_VERSION_COUNT = 16;
+
+  static int compareKeys(String left, String right) {
+    return Arrays.compareUnsigned(left.getBytes(UTF_8), right.getBytes(UTF_8));
+  }
+
+  static List<VersionReference> listReferences(ListObjectVersionsResponse page) {
+    List<VersionReference> versions = new ArrayList<>();
+    page.versions()
+        .forEach(
+            entry ->
+                versions.add(
+                    VersionReference.createReference(
+                        entry.key(), entry.versionId(), entry.lastModified())));
+    page.deleteMarkers()
+        .forEach(
+            entry ->
+                versions.add(
+                    VersionReference.createReference(
+                        entry.key(), entry.versionId(), entry.lastModified())));
+    return versions;
+  }
+
+  /** Records the newest versions of {@code key}. */
+  void recordKey(String key) {
+    try {
+      ListObjectVersionsResponse page =
+          client.listObjectVersions(startRequest(key).maxKeys(RECENT_VERSION_COUNT).build());
+      recorder.recordReads(
+          listReferences(page).stream().filter(version -> version.key().equals(key)).toList());
+    } catch (SdkException e) {
+      recorder.context().recordOmission();
+    }
+  }
+
+  /**
+   * Records all versions under {@code prefix} after {@code startAfter}, up to the first key that
+   * fails {@code isInRange}. Delete markers count, because a listing also reveals absent keys.
+   */
+  void recordRange(
+      @Nullable String prefix, @Nullable String startAfter, Predicate<String> isInRange) {
+    ListObjectVersionsRequest.Builder request =
+        startRequest(prefix).keyMarker(startAfter).maxKeys(PAGE_SIZE);
+    try {
+      for (int pageCount = 0; pageCount < MAX_PAGE_COUNT; pageCount++) {
+        ListObjectVersionsResponse page = client.listObjectVersions(request.build());
+        List<VersionReference> listed = listReferences(page);
+        List<VersionReference> versions =
+            listed.stream().filter(version -> isInRange.test(version.key())).toList();
+        recorder.recordReads(versions);
+        if (!Boolean.TRUE.equals(page.isTruncated()) || versions.size() < listed.size()) {
+          return;
+        }
+        request.keyMarker(page.nextKeyMarker()).versionIdMarker(page.nextVersionIdMarker());
+      }
+      recorder.context().recordOmission();
+    } catch (SdkException e) {
+      recorder.context().recordOmission();
+    }
+  }
+
+  private ListObjectVersionsRequest.Builder startRequest(@Nullable String prefix) {
+    AwsRequestOverrideConfiguration.Builder overrides =
+        AwsRequestOverrideConfiguration.builder().putExecutionAttribute(IS_LOOKUP, true);
+    origin
+        .overrideConfiguration()
+        .ifPresent(
+            original -> {
+              original.credentialsIdentityProvider().ifPresent(overrides::credentialsProvider);
+              original.apiCallTimeout().ifPresent(overrides::apiCallTimeout);
+            });
+    return ListObjectVersionsRequest.builder()
+        .bucket(recorder.names().bucket())
+        .prefix(prefix)
+        .overrideConfiguration(overrides.build());
+  }
+}
