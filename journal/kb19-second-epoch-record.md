@@ -17,8 +17,8 @@ now requires the third standby.
 can detect.
 
 **Second fix.** Restarted followers sent their old log to an agent with an empty directory. The leader then took that agent for a witness, and did not wait.
-They now send it nothing until they have committed a new command (`emptyAgentThatReachesAFollowerFirstMakesTheLeaderWait`). After a rollback of the whole region, the
-rebooted agents [wait for their standbys](kb18-two-copies-one-epoch.md) (`rollbackOfTheWholeRegionReopensNoEpochOfAnIsolatedStandby`). While no standby is reachable, epochs still
-open, but their markers are not shipped. The limit is that of KB18; the earliest record then dates the cut.
+They now send it nothing until they have committed a new command (`emptyAgentThatReachesAFollowerFirstMakesTheLeaderWait`).
+
+**Third fix.** After a rollback of the whole region, only an isolated standby knew the last epochs. Now [two standbys witness each marker](kb18-two-copies-one-epoch.md) before any stores it.
 
 **Rerun on 794c9a23.** The case passes in a copy that restores with `--accept-flagged`.

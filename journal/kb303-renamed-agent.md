@@ -9,7 +9,8 @@
 
 **Test.** `RenamedAgentScenarioTest.renamedAgentOnACloneNeedsAConfirmation` failed at that generation.
 
-**Cost and limits.** A renamed agent on another host needs the takeover file. Unreported breaks and uncompared claims keep the former name, and a name that is used again starts from its own entry.
+**Cost and limits.** A renamed agent on another host needs the takeover file. Unreported breaks and uncompared claims keep the former name.
 
-**Open.** An independent test of the fix moved a source to another host under a new name, and then applied the first name again. The former host needed no confirmation, and its
-old disk caused a false `diverged` and a flag. `RenamedAgentScenarioTest.replacedHostNeedsAConfirmationWhenItsAgentNameIsReused` is expected to fail. No fix was built for that part.
+**Second fix.** An independent test of the fix moved a source to another host under a new name, and then applied the first name again. That name started from its own old entry, so the former host
+needed no confirmation, and its old disk caused a false `diverged`. `findWriter` now takes the source's newest writer under any name, by generation and then by saved cut.
+`replacedHostNeedsAConfirmationWhenItsAgentNameIsReused` fails without that.

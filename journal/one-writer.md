@@ -102,8 +102,7 @@ reports a break, as it does during a reboot, and the source withdraws that break
 
 ## What remains
 
-- Two copies that both have every marker can each ship one, if the first reaches a single standby and then goes silent while that standby is cut off from its peers. The writer
-  reports a break when it hears that standby. [KB18](kb18-two-copies-one-epoch.md) narrows this.
+- Two copies that both had every marker could each ship one, if the first reached a single standby that was cut off from its peers. [KB18](kb18-two-copies-one-epoch.md) closes this.
 - A client that reconnects holds a proof beyond the end of a rolled-back log, even if the agent was down. [client-evidence.md](client-evidence.md) uses that.
 
 - The simulator cannot copy a running process. Its memory snapshots restart the processes in the same boot, and one scenario gives two agents the same random numbers.

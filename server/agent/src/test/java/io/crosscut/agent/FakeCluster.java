@@ -246,7 +246,8 @@ public final class FakeCluster {
               baseState,
               sealRequestId,
               recovering,
-              Math.min(topology.epoch(), maxStandbyTopologyEpoch)));
+              Math.min(topology.epoch(), maxStandbyTopologyEpoch),
+              List.of()));
     }
   }
 }

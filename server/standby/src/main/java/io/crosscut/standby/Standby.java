@@ -55,6 +55,9 @@ import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.message.ShippingProtocol.TimelineSealed;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.message.WriterProtocol.MarkerWitnessed;
+import io.crosscut.protocol.message.WriterProtocol.ShareMarkers;
+import io.crosscut.protocol.message.WriterProtocol.WitnessMarker;
 import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.session.RefusalException;
 import io.crosscut.protocol.topology.Topology;
@@ -73,6 +76,7 @@ import io.crosscut.standby.divergence.UnreportedBreaks;
 import io.crosscut.standby.ingest.AgentService;
 import io.crosscut.standby.ingest.LinkScheduler;
 import io.crosscut.standby.ingest.StoreWriter;
+import io.crosscut.standby.ingest.WitnessedMarkers;
 import io.crosscut.standby.read.ReadService;
 import io.crosscut.standby.read.ReportService;
 import io.crosscut.standby.recovery.BackupIdFile;
@@ -91,6 +95,7 @@ import io.crosscut.standby.retention.FloorSelector;
 import io.crosscut.standby.retention.LostHolds;
 import io.crosscut.standby.scrub.LossDetector;
 import io.crosscut.standby.scrub.Scrubber;
+import io.crosscut.standby.store.ContinuityKeys;
 import io.crosscut.standby.store.ReserveDisk;
 import io.crosscut.standby.store.StoreLayout;
 import java.io.Closeable;
@@ -101,6 +106,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -235,6 +241,16 @@ public final class Standby {
             this::listSealedTimelines,
             floorEpoch -> budget.isFull() && compactor.isCompactionCostEffective(floorEpoch),
             floorSelector);
+    WitnessedMarkers witnessedMarkers =
+        new WitnessedMarkers(
+            plainDisk,
+            ContinuityKeys.getStoreKey(config.clusterId(), self),
+            writer.isDiskCurrent());
+    LongSupplier highestEpoch =
+        () ->
+            Math.max(
+                writer.getDurableState().findHighestEpoch(),
+                witnessedMarkers.findHighestEpoch(writer.getTimeline()));
     agents =
         new AgentService(
             platform,
@@ -246,9 +262,12 @@ public final class Standby {
             evidence,
             scheduler,
             losses,
+            witnessedMarkers,
+            peers.values(),
             new AgentFrameReceiver());
     coordinators =
-        new CoordinatorService(platform, self.name(), writer, gate, groups, backupIdFile);
+        new CoordinatorService(
+            platform, self.name(), writer, gate, groups, backupIdFile, highestEpoch);
     Hello hello = Hello.create(config, Role.STANDBY, self.name());
     catalog =
         new CatalogService(
@@ -287,7 +306,13 @@ public final class Standby {
         .forEach(
             standby ->
                 peers.put(
-                    standby.name(), new Peer(peerPlatform, standby, hello, repairer::acceptReply)));
+                    standby.name(),
+                    new Peer(
+                        peerPlatform,
+                        standby,
+                        hello,
+                        repairer::acceptReply,
+                        agents.getMarkerWitness()::acceptReply)));
     moveLinks = new MoveLinks(peerPlatform, config, hello, writer, repairer);
     dependencyChecker = new DependencyChecker(peerPlatform, config, hello, writer, readService);
     catalogLinks =
@@ -295,7 +320,14 @@ public final class Standby {
             ? Optional.empty()
             : Optional.of(
                 new CatalogLinks(
-                    peerPlatform, config, hello, writer, backupIdFile, scheduler, compactor));
+                    peerPlatform,
+                    config,
+                    hello,
+                    writer,
+                    backupIdFile,
+                    scheduler,
+                    compactor,
+                    highestEpoch));
     Acceptor.listen(platform, self.address(), hello, this::openSession);
     platform.loop().scheduleRepeatedly(PEER_STATE_INTERVAL_NANOS, this::shareState);
   }
@@ -357,6 +389,7 @@ public final class Standby {
       if (isPeerIgnored(peer.getName())) {
         writer.removeNode(peer.getName());
       } else {
+        peer.sendMarkers(agents.getMarkerWitness()::listNewestMarkers);
         peer.sendState(
             writer.getDurableState(),
             sharedClaims,
@@ -592,7 +625,14 @@ public final class Standby {
         case TopologyUpdate(Topology topology) -> writer.adoptTopology(topology);
         case PeerAddresses addresses when peers.containsKey(name) ->
             instances.mergeAddresses(name, addresses);
-        case PeerState _ when isPeerIgnored(name) -> {}
+        case PeerState _, WitnessMarker _, ShareMarkers _ when isPeerIgnored(name) -> {}
+        case WitnessMarker request when peers.containsKey(name) -> {
+          if (agents.getMarkerWitness().tryWitnessMarker(request)) {
+            connection.send(new MarkerWitnessed(request.requestId()));
+          }
+        }
+        case ShareMarkers shared when peers.containsKey(name) ->
+            agents.getMarkerWitness().acceptSharedMarkers(shared.markers());
         case ConsensusProtocol _ when isPeerIgnored(name) -> connection.close();
         case ConsensusProtocol _ -> {
           catalogSession = catalogSession.or(() -> catalog.openPeerSession(name, connection));

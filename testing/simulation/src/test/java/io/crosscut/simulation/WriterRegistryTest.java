@@ -80,7 +80,7 @@ class WriterRegistryTest {
             null,
             null,
             List.of());
-    WriterClaim claim = new WriterClaim(candidate, 0, false, List.of(), List.of(), 0);
+    WriterClaim claim = new WriterClaim(candidate, 0, false, List.of(), List.of(), 0, List.of());
     simulation
         .getHost(host)
         .startProcess(

@@ -27,6 +27,7 @@ public final class Ballot implements Dialer.Listener {
   private Runnable listener = () -> {};
   private List<CompetingClaim> containedClaims = List.of();
   private long round;
+  private long lastGrantId;
   private @Nullable WriterVote vote;
   private @Nullable WriterVote checkedVote;
 
@@ -63,6 +64,9 @@ public final class Ballot implements Dialer.Listener {
   /** Records that the source has been compared with {@code compared}. */
   void recordCheck(WriterVote compared) {
     checkedVote = compared;
+    if (isGranted()) {
+      lastGrantId = compared.grantId();
+    }
     areCompetitorsTracked = false;
   }
 
@@ -85,9 +89,11 @@ public final class Ballot implements Dialer.Listener {
         && checkedVote.grantId() == vote.grantId();
   }
 
-  /** Returns whether the source was compared with this witness, whichever process has its vote. */
-  boolean isCompared() {
-    return isGranted() || (vote != null && isChecked());
+  /**
+   * Returns the id of the last grant that {@link #isGranted}, also on a closed connection, or 0.
+   */
+  long getLastGrantId() {
+    return lastGrantId;
   }
 
   /** Returns whether this process has the vote, so that no other process has it. */
@@ -122,7 +128,11 @@ public final class Ballot implements Dialer.Listener {
 
   /** With {@code isSourceFailing}, the claim refuses no competitor, which may be a replacement. */
   WriterClaim createClaim(
-      Candidate candidate, boolean hasBeenWriter, boolean isSourceFailing, long topologyEpoch) {
+      Candidate candidate,
+      boolean hasBeenWriter,
+      boolean isSourceFailing,
+      long topologyEpoch,
+      List<Long> grantIds) {
     return new WriterClaim(
         candidate,
         round,
@@ -131,7 +141,8 @@ public final class Ballot implements Dialer.Listener {
             ? listRunningCompetitors().stream().map(CompetingClaim::id).toList()
             : List.of(),
         listComparedTails(candidate),
-        topologyEpoch);
+        topologyEpoch,
+        grantIds);
   }
 
   private List<ComparedTail> listComparedTails(Candidate candidate) {

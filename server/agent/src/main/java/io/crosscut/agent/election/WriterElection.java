@@ -75,7 +75,6 @@ public final class WriterElection {
   private final TakeoverConfirmation takeover;
   private final @Nullable Marker startMarker;
   private final WriterWitnesses witnesses;
-  private final long startedAtNanos;
   private @Nullable SourceHistory history;
   private @Nullable SourceInspection inspection;
   private Priority priority = Priority.CURRENT;
@@ -83,13 +82,8 @@ public final class WriterElection {
   private long savedEpoch;
   private boolean ranConcurrentlyWithWriter;
 
-  /**
-   * Any one standby may have markers of an earlier writer for epochs that this process would end.
-   */
-  private boolean needsAllStandbys;
-
-  /** See {@link WriterWitnesses#listAwaitedStandbys}. */
-  private List<String> awaitedStandbys = List.of();
+  /** An earlier writer's claims have named markers that this process's journal lacks. */
+  private boolean isJournalBehind;
 
   /** The end of the log when it was found to lack a writer's tail. */
   private @Nullable Marker forkTail;
@@ -121,9 +115,8 @@ public final class WriterElection {
     copies = new CopyTracker(clock, context.source()::comparePositions);
     MarkerEntry lastEntry = context.journal().getLastEntry();
     startMarker = lastEntry == null ? null : lastEntry.marker();
-    startedAtNanos = clock.getMonotonicNanos();
-    uncontestedSinceNanos = startedAtNanos;
-    votedSinceNanos = startedAtNanos;
+    uncontestedSinceNanos = clock.getMonotonicNanos();
+    votedSinceNanos = uncontestedSinceNanos;
     witnesses = new WriterWitnesses(context, groups);
     context.platform().loop().scheduleRepeatedly(CLAIM_INTERVAL_NANOS, this::renewClaims);
   }
@@ -175,22 +168,6 @@ public final class WriterElection {
     }
     if (takeover.isPending()) {
       return takeover.findRemedy();
-    }
-    if (needsAllStandbys && !isContested() && !witnesses.hasAllStandbyVotes()) {
-      return Optional.of(
-          ("the agent on %s has an older disk than the source's last writer, and waits for all"
-                  + " three standbys of its group; start the absent one, if necessary with an empty"
-                  + " directory")
-              .formatted(process.location));
-    }
-    if (!awaitedStandbys.isEmpty()
-        && !isContested()
-        && witnesses.hasStandbyQuorum()
-        && clock.getMonotonicNanos() - startedAtNanos >= GRACE_PERIOD_NANOS) {
-      return Optional.of(
-          ("the agent on %s has rebooted, and must compare its markers with %s; start that standby,"
-                  + " if necessary with an empty directory")
-              .formatted(process.location, awaitedStandbys.getFirst()));
     }
     return process.elected || priority == Priority.CURRENT || !isContested()
         ? Optional.empty()
@@ -486,18 +463,9 @@ public final class WriterElection {
     // A spare takes the lock beside the writer if their directory is emptied.
     ranConcurrentlyWithWriter &= lacksRecords || !result.isMarkerMissing() || isRelocated();
     boolean isOutdated = result.isMarkerMissing() || lacksRecords;
-    // An outdated process continues no generation.
-    needsAllStandbys =
-        !isOutdated && !process.elected && (needsAllStandbys || result.isJournalBehind());
-    awaitedStandbys =
-        isOutdated || hasBeenWriter || process.elected
-            ? List.of()
-            : witnesses.listAwaitedStandbys(clock.getBootId());
-    updatePriority(
-        isOutdated,
-        detectsRollback
-            && awaitedStandbys.isEmpty()
-            && (!needsAllStandbys || witnesses.hasAllStandbyVotes()));
+    isJournalBehind =
+        !isOutdated && !process.elected && (isJournalBehind || result.isJournalBehind());
+    updatePriority(isOutdated, detectsRollback);
     if (priority == Priority.WRITER) {
       createCandidate()
           .filter(self -> self.tail() != null)
@@ -568,7 +536,7 @@ public final class WriterElection {
       priority = Priority.OUTDATED;
     } else {
       priority =
-          ranConcurrentlyWithWriter || isRelocated() || needsAllStandbys
+          ranConcurrentlyWithWriter || isRelocated() || isJournalBehind
               ? Priority.RELOCATED
               : Priority.CURRENT;
     }
@@ -591,7 +559,7 @@ public final class WriterElection {
     if (process.elected && !outdated) {
       priority = Priority.WRITER;
       hasBeenWriter = true;
-      needsAllStandbys = false;
+      isJournalBehind = false;
       ranConcurrentlyWithWriter = false;
     }
   }
@@ -604,16 +572,12 @@ public final class WriterElection {
     boolean hasStandbyVotes = !isIneligible() && witnesses.hasStandbyQuorum();
     long coordinatorVoteCount = witnesses.countInformedCoordinatorVotes();
     boolean isCurrent = priority == Priority.CURRENT && !isIneligible();
-    // The coordinators may have been rolled back too, and would reopen the epochs of such markers.
-    boolean awaitsStandby = hasStandbyVotes && !awaitedStandbys.isEmpty();
-    if (isContested()
-        || awaitsStandby
-        || !(hasStandbyVotes || (isCurrent && coordinatorVoteCount >= QUORUM))) {
+    if (isContested() || !(hasStandbyVotes || (isCurrent && coordinatorVoteCount >= QUORUM))) {
       votedSinceNanos = nowNanos;
     }
     representsSource =
         process.elected
-            || (isCurrent && hasStandbyVotes && !awaitsStandby)
+            || (isCurrent && hasStandbyVotes)
             || nowNanos - votedSinceNanos >= GRACE_PERIOD_NANOS;
   }
 
@@ -657,7 +621,8 @@ public final class WriterElection {
                             candidate,
                             hasBeenWriter,
                             isSourceUnavailable(),
-                            context.progress().topologyEpoch)));
+                            context.progress().topologyEpoch,
+                            witnesses.listGrantIds())));
   }
 
   private Optional<Candidate> createCandidate() {
@@ -678,8 +643,7 @@ public final class WriterElection {
                 ranConcurrentlyWithWriter,
                 unreportedBreak,
                 inspection.journalEnd(),
-                new WriterHost(
-                    clock.getBootId(), process.macAddresses, witnesses.listVotingStandbys()),
+                new WriterHost(clock.getBootId(), process.macAddresses, List.of()),
                 isOutdated() ? witnesses.listSentTailHashes() : List.of()));
   }
 }

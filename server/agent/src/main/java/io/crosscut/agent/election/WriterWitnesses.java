@@ -1,7 +1,6 @@
 package io.crosscut.agent.election;
 
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
-import static java.util.Objects.requireNonNull;
 
 import io.crosscut.agent.shipping.ReplicaGroup;
 import io.crosscut.agent.shipping.ReplicaGroups;
@@ -12,17 +11,15 @@ import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
-import io.crosscut.protocol.message.WriterProtocol.WriterHost;
+import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.topology.HistoryBreak;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -98,40 +95,13 @@ final class WriterWitnesses {
         >= QUORUM;
   }
 
-  /** Returns whether every standby of the current group grants its vote. */
-  boolean hasAllStandbyVotes() {
-    return groups.getCurrentGroup().getLinks().stream()
-        .allMatch(link -> link.getBallot().isGranted());
-  }
-
-  /** See {@link WriterHost#votingStandbys}. */
-  List<String> listVotingStandbys() {
-    return groups.listCurrentStandbys(link -> link.getBallot().isHeld());
-  }
-
-  /**
-   * Returns the standbys that voted for the last writer before this host's boot {@code bootId}, and
-   * have not answered this process. Each may be the only node with markers that this disk lacks.
-   */
-  List<String> listAwaitedStandbys(UUID bootId) {
-    List<String> formerVoters =
-        streamPredecessors()
-            .filter(writer -> writer.journalEnd() != null)
-            .max(
-                Comparator.comparing((LastWriter writer) -> isOfBoot(writer, bootId))
-                    .thenComparingLong(writer -> requireNonNull(writer.journalEnd()).epoch()))
-            .filter(writer -> !isOfBoot(writer, bootId))
-            .map(LastWriter::host)
-            .map(WriterHost::votingStandbys)
-            .orElse(List.of());
-    return groups.listCurrentStandbys(link -> !link.getBallot().isCompared()).stream()
-        .filter(formerVoters::contains)
+  /** See {@link WriterClaim#grantIds}. */
+  List<Long> listGrantIds() {
+    return groups.listConnectedGroups().stream()
+        .flatMap(group -> group.getLinks().stream())
+        .map(link -> link.getBallot().getLastGrantId())
+        .filter(grantId -> grantId != 0)
         .toList();
-  }
-
-  private static boolean isOfBoot(LastWriter writer, UUID bootId) {
-    WriterHost host = writer.host();
-    return host != null && host.bootId().equals(bootId);
   }
 
   Stream<WriterVote> streamVotes() {

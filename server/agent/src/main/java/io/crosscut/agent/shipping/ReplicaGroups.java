@@ -22,8 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,16 +78,6 @@ public final class ReplicaGroups {
   /** Returns the group that is responsible for new cuts. */
   public ReplicaGroup getCurrentGroup() {
     return getGroup(getCurrentGroupNumber());
-  }
-
-  /** Returns the names of the current group's standbys whose links satisfy {@code condition}. */
-  public List<String> listCurrentStandbys(Predicate<StandbyLink> condition) {
-    List<StandbyLink> links = getCurrentGroup().getLinks();
-    List<StandbyConfig> standbys = standbysByGroup.getOrDefault(getCurrentGroupNumber(), List.of());
-    return IntStream.range(0, standbys.size())
-        .filter(index -> condition.test(links.get(index)))
-        .mapToObj(index -> standbys.get(index).name())
-        .toList();
   }
 
   private int getCurrentGroupNumber() {

@@ -89,6 +89,14 @@ public final class SendWindow {
     boolean isStoredBy(StandbyLink link) {
       return link.hasFrame(epoch, frame.set(), frame.index());
     }
+
+    /** Returns whether the node has this manifest, and waits for a peer to witness it. */
+    boolean isUnwitnessedAt(StandbyLink link) {
+      return frame.set().kind() == FrameSetId.Kind.MANIFEST
+          && link.getAcknowledgement()
+              .filter(ack -> ack.unwitnessedManifests().contains(frame.set()))
+              .isPresent();
+    }
   }
 
   private final Clock clock;
@@ -197,8 +205,9 @@ public final class SendWindow {
         pending.mayBeDropped |=
             byteCount <= MAX_TAIL_BYTES
                 && clock.getMonotonicNanos() - pending.sentAtNanos > LOSS_TIMEOUT_NANOS;
+        boolean hasCopy = countCopies(pending) > 0 || pending.isUnwitnessedAt(pending.route.link());
         pending.singleCopyNanos +=
-            (pending.mayBeDropped || countCopies(pending) > 0) && secondCopyDue ? elapsedNanos : 0;
+            (pending.mayBeDropped || hasCopy) && secondCopyDue ? elapsedNanos : 0;
         checkFrame(pending, pending.route, hasLowLatencyQuorum);
       }
     }
@@ -267,7 +276,8 @@ public final class SendWindow {
    */
   private void checkFrame(PendingFrame pending, Route route, boolean hasLowLatencyQuorum) {
     StandbyLink link = route.link();
-    boolean stored = pending.isStoredBy(link);
+    // Like a stored frame, an unwitnessed manifest waits only for the node's peers.
+    boolean stored = pending.isStoredBy(link) || pending.isUnwitnessedAt(link);
     long reorderingNanos = deliveredSendTimeNanos - pending.sentAtNanos;
     if (stored) {
       link.recordForwardingDelay(pending.singleCopyNanos);

@@ -1,5 +1,6 @@
 package io.crosscut.protocol.message;
 
+import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
@@ -67,6 +68,14 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
   record NewestMarker(long epoch, long hash, long topologyEpoch, long savedEpoch) {
     public static final NewestMarker NONE = new NewestMarker(0, 0, 0, 0);
 
+    public static NewestMarker fromManifest(DeltaManifest manifest) {
+      return new NewestMarker(
+          manifest.getEpoch(),
+          manifest.markerEntry().computeHash(),
+          manifest.context().topologyEpoch(),
+          manifest.context().savedEpoch());
+    }
+
     public NewestMarker getMaximum(NewestMarker other) {
       NewestMarker newest = other.epoch > epoch ? other : this;
       return new NewestMarker(
@@ -107,6 +116,8 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
    * @param recovering the node has not caught up with its peers, so it may lack a watermark or a
    *     fence
    * @param topologyEpoch the epoch of the node's durable topology; 0 in protocol version 3
+   * @param unwitnessedManifests the oldest that the node has received, and does not store until a
+   *     peer has witnessed their markers
    */
   record Acknowledgement(
       SequenceId sequence,
@@ -123,7 +134,8 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
       BaseState baseState,
       long sealRequestId,
       boolean recovering,
-      long topologyEpoch)
+      long topologyEpoch,
+      List<FrameSetId> unwitnessedManifests)
       implements ShippingProtocol {}
 
   /** A frame that the agent sends to every working node, so that none forwards it. */

@@ -179,6 +179,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param seenCompetitorIds from a writer, the ids of the running competitors that it has seen
    * @param comparedTails from a writer, the competitors with an unreported break that need no
    *     report beyond the topology of {@code topologyEpoch}
+   * @param grantIds the last {@link WriterVote#grantId} that this process has had from each standby
    */
   record WriterClaim(
       Candidate candidate,
@@ -186,8 +187,26 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       boolean replacesPredecessor,
       List<Long> seenCompetitorIds,
       List<ComparedTail> comparedTails,
-      long topologyEpoch)
+      long topologyEpoch,
+      List<Long> grantIds)
       implements WriterProtocol {}
+
+  /** A marker of {@code source}, which a manifest has carried. */
+  record SourceMarker(int timeline, String source, NewestMarker marker) {}
+
+  /**
+   * From a standby that has received a manifest from {@code agent}, to its peers.
+   *
+   * @param grantIds the fencing tokens of the agent's process: its {@link WriterClaim#grantIds}
+   */
+  record WitnessMarker(long requestId, String agent, SourceMarker marker, List<Long> grantIds)
+      implements WriterProtocol {}
+
+  /** Answers a {@link WitnessMarker}: each later vote of the sender covers that marker. */
+  record MarkerWitnessed(long requestId) implements WriterProtocol {}
+
+  /** A standby's newest markers, for a peer that may have forgotten those that it had witnessed. */
+  record ShareMarkers(List<SourceMarker> markers) implements WriterProtocol {}
 
   /**
    * The last claim on another connection of the same agent.
@@ -199,8 +218,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
   /**
    * From a witness, whenever its answer to a claim changes.
    *
-   * @param grantId identifies the grant of the vote to {@code round}; 0 if there is none
-   * @param newestMarker what the witness had of the source at the grant, or else has now
+   * @param grantId the random id of the grant of the vote to {@code round}; 0 if there is none
+   * @param newestMarker the newest that the node had stored or witnessed at the grant, or else now
    * @param predecessor the last claim of a writer, at the same time
    * @param seenByWriter the claim that has the vote lists this connection
    * @param absentProofs from a standby, the proofs of this source that waits have refused, unless

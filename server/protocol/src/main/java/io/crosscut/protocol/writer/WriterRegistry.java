@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,7 @@ public final class WriterRegistry {
   private static final long MAX_QUEUED_BYTES = 64 << 10;
 
   private final Clock clock;
+  private final RandomGenerator random;
   private final Witness witness;
   private final Map<AgentId, Election> elections = new HashMap<>();
   private final WriterFile file;
@@ -92,6 +94,7 @@ public final class WriterRegistry {
 
   public WriterRegistry(Platform platform, Path dataDirectory, Witness witness) {
     clock = platform.clock();
+    random = platform.random();
     file = new WriterFile(platform, dataDirectory);
     this.witness = witness;
     lastId = file.findGreatestClaimId();
@@ -105,6 +108,17 @@ public final class WriterRegistry {
   /** Returns the ends of the log of {@code sequence} that the last writer's disk has had. */
   public List<Marker> listTails(SequenceId sequence, String agent) {
     return file.listTails(sequence, agent);
+  }
+
+  /**
+   * Returns whether the last vote for {@code agent} was one of {@code grantIds}. If not, another
+   * process may have been elected without the markers that the holder of those grants ships.
+   */
+  public boolean hasLastGrant(int timeline, String agent, List<Long> grantIds) {
+    Election election = elections.get(new AgentId(timeline, agent));
+    return election != null
+        && election.lastGrantee != null
+        && grantIds.contains(requireNonNull(election.lastGrantee.grant).id());
   }
 
   /** Returns the registry's side of a new connection from {@code agent}. */
@@ -126,7 +140,7 @@ public final class WriterRegistry {
     private @Nullable Member grantee;
 
     /** Outlasts the grantee's connection, so that replacing that one loses no frame. */
-    private long grantedProcessId;
+    private @Nullable Member lastGrantee;
 
     Election(Hello agent) {
       this.agent = agent;
@@ -142,9 +156,12 @@ public final class WriterRegistry {
               .max(Comparator.comparing(Member::getCandidate, Candidate.ORDER))
               .orElse(null);
       if (grantee != null) {
-        grantedProcessId = grantee.getCandidate().processId();
+        lastGrantee = grantee;
         grantee.grant =
-            new Grant(++lastId, witness.getNewestMarker(agent), grantee.findPredecessor());
+            new Grant(
+                random.nextLong(1, Long.MAX_VALUE),
+                witness.getNewestMarker(agent),
+                grantee.findPredecessor());
         grantee.sendVote();
       }
     }
@@ -208,7 +225,13 @@ public final class WriterRegistry {
 
     /** Returns whether the last vote was for this connection's process. */
     public boolean mayWrite() {
-      return processId == election.grantedProcessId;
+      return election.lastGrantee != null
+          && processId == election.lastGrantee.getCandidate().processId();
+    }
+
+    /** Returns the newest {@link WriterClaim#grantIds} of this process if it {@link #mayWrite}. */
+    public List<Long> listGrantIds() {
+      return mayWrite() ? requireNonNull(election.lastGrantee).getClaim().grantIds() : List.of();
     }
 
     /**

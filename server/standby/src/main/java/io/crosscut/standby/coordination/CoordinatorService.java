@@ -22,6 +22,7 @@ import io.crosscut.standby.recovery.RecoveryGate;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** Sends clock readings to the coordinators, and receives their reports and the topology. */
 public final class CoordinatorService {
@@ -34,6 +35,7 @@ public final class CoordinatorService {
   private final RecoveryGate gate;
   private final GroupService groups;
   private final BackupIdFile backupIdFile;
+  private final LongSupplier highestKnownEpoch;
   private final Set<CoordinatorSession> sessions = new LinkedHashSet<>();
   private final SubscriptionRelay relay = new SubscriptionRelay();
   private final RecentReports<CoordinatorReport> reports;
@@ -44,7 +46,9 @@ public final class CoordinatorService {
       StoreWriter writer,
       RecoveryGate gate,
       GroupService groups,
-      BackupIdFile backupIdFile) {
+      BackupIdFile backupIdFile,
+      LongSupplier highestKnownEpoch) {
+    this.highestKnownEpoch = highestKnownEpoch;
     this.backupIdFile = backupIdFile;
     this.groups = groups;
     clock = platform.clock();
@@ -75,8 +79,7 @@ public final class CoordinatorService {
    */
   private void sendBeacons() {
     Topology topology = writer.getView().getTopology();
-    long highestEpoch =
-        Math.max(writer.getDurableState().findHighestEpoch(), groups.getHighestEpoch());
+    long highestEpoch = Math.max(highestKnownEpoch.getAsLong(), groups.getHighestEpoch());
     StandbyBeacon beacon =
         new StandbyBeacon(
             new ClockReading(nodeName, clock.getBootId(), clock.getMonotonicNanos()),

@@ -37,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The connections from a node of another replica group to the catalog nodes. */
@@ -48,6 +49,7 @@ public final class CatalogLinks {
   private final BackupIdFile backupIdFile;
   private final LinkScheduler scheduler;
   private final Compactor compactor;
+  private final LongSupplier highestKnownEpoch;
   private final Map<String, Dialer> dialers = new LinkedHashMap<>();
   private final RecentReports<CatalogUpdate> updates;
   private final Set<Integer> sealedTimelines = new HashSet<>();
@@ -62,7 +64,9 @@ public final class CatalogLinks {
       StoreWriter writer,
       BackupIdFile backupIdFile,
       LinkScheduler scheduler,
-      Compactor compactor) {
+      Compactor compactor,
+      LongSupplier highestKnownEpoch) {
+    this.highestKnownEpoch = highestKnownEpoch;
     this.writer = writer;
     this.backupIdFile = backupIdFile;
     this.scheduler = scheduler;
@@ -136,7 +140,7 @@ public final class CatalogLinks {
             timeline,
             durableState.getTopology().epoch(),
             confirmation,
-            durableState.findHighestEpoch(),
+            highestKnownEpoch.getAsLong(),
             ClosedCutTracker.findClosedEpoch(durableState),
             scheduler.findOldestBacklogEpoch(),
             retention,

@@ -10,6 +10,7 @@ import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.codec.UnsupportedFormatException;
 import io.crosscut.protocol.frame.DeltaManifest;
+import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.PartialSetTable;
 import io.crosscut.protocol.frame.SequenceId;
@@ -41,10 +42,12 @@ import io.crosscut.standby.divergence.EvidenceService;
 import io.crosscut.standby.divergence.UnreportedBreaks;
 import io.crosscut.standby.read.ReadService;
 import io.crosscut.standby.recovery.RecoveryGate;
+import io.crosscut.standby.replication.Peer;
 import io.crosscut.standby.scrub.LossDetector;
 import io.crosscut.standby.store.DurableState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +55,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Receives the agents' frames and reports, and acknowledges the frames that this node stores. */
 public final class AgentService {
@@ -63,6 +68,7 @@ public final class AgentService {
     boolean requestsDirectFrames();
   }
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(AgentService.class);
   private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
   private static final int ROUNDS_PER_SPARE_ACKNOWLEDGEMENT = 20;
 
@@ -77,6 +83,7 @@ public final class AgentService {
   private final FrameReceiver frameReceiver;
   private final Set<AgentSession> sessions = new LinkedHashSet<>();
   private final WriterRegistry writers;
+  private final MarkerWitness markerWitness;
   private final UnreportedBreaks unreportedBreaks;
   private final LinkScheduler scheduler;
   private final LossDetector losses;
@@ -93,6 +100,8 @@ public final class AgentService {
       EvidenceService evidence,
       LinkScheduler scheduler,
       LossDetector losses,
+      WitnessedMarkers witnessedMarkers,
+      Collection<Peer> peers,
       FrameReceiver frameReceiver) {
     random = platform.random();
     this.writer = writer;
@@ -104,6 +113,7 @@ public final class AgentService {
     this.scheduler = scheduler;
     this.losses = losses;
     writers = new WriterRegistry(platform, dataDirectory, new StandbyWitness());
+    markerWitness = new MarkerWitness(platform.clock(), writer, writers, witnessedMarkers, peers);
     unreportedBreaks = new UnreportedBreaks(platform.clock(), writer, writers);
     platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
   }
@@ -117,6 +127,10 @@ public final class AgentService {
 
   private Optional<SourceHistory> findSourceOf(Hello agent) {
     return writer.getView().findSourceOfAgent(agent.timeline(), agent.name());
+  }
+
+  public MarkerWitness getMarkerWitness() {
+    return markerWitness;
   }
 
   public UnreportedBreaks getUnreportedBreaks() {
@@ -157,6 +171,7 @@ public final class AgentService {
    * acknowledgement.
    */
   private void sendAcknowledgements() {
+    markerWitness.retryRequests();
     updateConfirmingPause();
     boolean includeSpares = acknowledgementRound++ % ROUNDS_PER_SPARE_ACKNOWLEDGEMENT == 0;
     LinkScheduler.Schedule schedule =
@@ -182,9 +197,7 @@ public final class AgentService {
   private final class StandbyWitness implements WriterRegistry.Witness {
     @Override
     public NewestMarker getNewestMarker(Hello agent) {
-      return findSourceOf(agent)
-          .map(writer.getDurableState()::getNewestMarker)
-          .orElse(NewestMarker.NONE);
+      return findSourceOf(agent).map(markerWitness::getNewestMarker).orElse(NewestMarker.NONE);
     }
 
     @Override
@@ -275,7 +288,7 @@ public final class AgentService {
               sequence,
               reportedSets.extractChanges(
                   stored ? durableState.getSequence(sequence).inventory() : Inventory.EMPTY),
-              durableState.getNewestMarker(source),
+              markerWitness.getNewestMarker(source),
               !durableState.listBaseEpochs(sequence.getDeltas()).isEmpty(),
               watermark.timeline() == agent.timeline() ? watermark.epoch() : 0,
               schedule.getOldestEpochOfOthers(agent.name()),
@@ -292,7 +305,8 @@ public final class AgentService {
               losses.getBaseState(sequence),
               sealRequestId,
               !gate.isOpen(),
-              durableState.getTopology().epoch()));
+              durableState.getTopology().epoch(),
+              markerWitness.listPendingManifests(sequence)));
     }
 
     @Override
@@ -330,14 +344,28 @@ public final class AgentService {
     }
 
     private void receiveFrame(Frame frame, boolean needsForwarding) {
-      if (isConsistent(frame)) {
-        frameReceiver.acceptFrame(frame, needsForwarding);
-      } else {
+      if (!isConsistent(frame)) {
         connection.close();
+      } else if (frame.set().kind() == FrameSetId.Kind.MANIFEST && !frame.sequence().isBase()) {
+        receiveManifest(frame, needsForwarding);
+      } else {
+        frameReceiver.acceptFrame(frame, needsForwarding);
       }
     }
 
-    /** The receiver drops a damaged frame, and the store a manifest of a later release. */
+    private void receiveManifest(Frame frame, boolean needsForwarding) {
+      try {
+        markerWitness.offerManifest(
+            agent.name(), member, frame, () -> frameReceiver.acceptFrame(frame, needsForwarding));
+      } catch (IOException e) {
+        LOGGER.warn(
+            "dropping the manifest of {}: {}",
+            frame.sequence().describeDelta(frame.set().getEpoch()),
+            e.getMessage());
+      }
+    }
+
+    /** A damaged frame and a manifest of a later release are dropped, and close no connection. */
     private boolean isConsistent(Frame frame) {
       SequenceId sequence = frame.sequence();
       // Only compaction builds the other bases.

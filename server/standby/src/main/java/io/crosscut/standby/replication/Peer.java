@@ -21,6 +21,10 @@ import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
 import io.crosscut.protocol.message.ReplicationProtocol.StoredCutRange;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.protocol.message.WriterProtocol.MarkerWitnessed;
+import io.crosscut.protocol.message.WriterProtocol.ShareMarkers;
+import io.crosscut.protocol.message.WriterProtocol.SourceMarker;
+import io.crosscut.protocol.message.WriterProtocol.WitnessMarker;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.standby.store.DurableState;
@@ -32,6 +36,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +56,7 @@ public final class Peer implements RepairSource {
   private final Clock clock;
   private final String name;
   private final Dialer stateDialer;
+  private final LongConsumer witnessListener;
   private final FrameForwarder forwarder;
   private final List<RepairConnection> repairConnections;
   private final Map<Long, Consumer<StoredStart>> startCallbacks = new HashMap<>();
@@ -62,15 +69,19 @@ public final class Peer implements RepairSource {
   private long connectedAtNanos;
   private long connectionId;
   private @Nullable PeerAddresses sentAddresses;
+  private boolean hasSentMarkers;
 
   private long failedAtNanos;
   private long failedAtEpoch;
 
+  /** Passes the request id of each {@link MarkerWitnessed} to {@code witnessListener}. */
   public Peer(
       Platform platform,
       StandbyConfig config,
       Hello hello,
-      BiConsumer<Peer, RepairReply> repairListener) {
+      BiConsumer<Peer, RepairReply> repairListener,
+      LongConsumer witnessListener) {
+    this.witnessListener = witnessListener;
     clock = platform.clock();
     stateReceivedAtNanos = clock.getMonotonicNanos();
     activeAtNanos = stateReceivedAtNanos;
@@ -117,6 +128,23 @@ public final class Peer implements RepairSource {
       stateDialer.send(addresses);
       sentAddresses = addresses;
     }
+  }
+
+  /** Sends {@code markers} once on each connection. Call it before {@link #sendState}. */
+  public void sendMarkers(Supplier<List<SourceMarker>> markers) {
+    if (!hasSentMarkers && stateDialer.isConnected()) {
+      hasSentMarkers = true;
+      stateDialer.send(new ShareMarkers(markers.get()));
+    }
+  }
+
+  /** Returns false if the connection is congested. */
+  public boolean trySendRequest(WitnessMarker request) {
+    boolean hasCapacity = stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES;
+    if (hasCapacity) {
+      stateDialer.send(request);
+    }
+    return hasCapacity;
   }
 
   public void sendState(
@@ -259,6 +287,7 @@ public final class Peer implements RepairSource {
       connectedAtNanos = clock.getMonotonicNanos();
       connectionId++;
       sentAddresses = null;
+      hasSentMarkers = false;
       topologySender.resetSentTopology();
     }
 
@@ -267,6 +296,8 @@ public final class Peer implements RepairSource {
       if (message instanceof Reply(long id, StoredStart start)) {
         Optional.ofNullable(startCallbacks.remove(id))
             .ifPresent(callback -> callback.accept(start));
+      } else if (message instanceof MarkerWitnessed(long requestId)) {
+        witnessListener.accept(requestId);
       }
     }
   }

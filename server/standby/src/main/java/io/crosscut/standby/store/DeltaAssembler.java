@@ -138,24 +138,16 @@ final class DeltaAssembler {
         && (set == null || !set.indexes.contains(frame.index()));
   }
 
-  private static NewestMarker describeMarker(DeltaManifest manifest) {
-    return new NewestMarker(
-        manifest.getEpoch(),
-        manifest.markerEntry().computeHash(),
-        manifest.context().topologyEpoch(),
-        manifest.context().savedEpoch());
-  }
-
   /** Notes that {@code frame} is in the log at {@code position}. */
   void addFrame(Frame frame, long position) throws IOException {
     if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
       DeltaManifest manifest = DeltaManifest.decode(frame);
       manifests.put(frame.set(), manifest);
       if (manifest.getEpoch() > newestMarker.epoch()) {
-        newestMarker = newestMarker.getMaximum(describeMarker(manifest));
+        newestMarker = newestMarker.getMaximum(NewestMarker.fromManifest(manifest));
       }
       if (manifest.baseEnd() != null && manifest.baseEnd().delta() != null) {
-        foldedMarker = describeMarker(manifest.baseEnd().delta().manifest());
+        foldedMarker = NewestMarker.fromManifest(manifest.baseEnd().delta().manifest());
       }
     }
     addLocation(

@@ -269,7 +269,7 @@ class RepairerTest {
     Hello hello = Hello.create(CONFIG, Role.STANDBY, SELF.name());
     return CONFIG.standbys().stream()
         .skip(1)
-        .map(standby -> new Peer(node.platform, standby, hello, (_, _) -> {}))
+        .map(standby -> new Peer(node.platform, standby, hello, (_, _) -> {}, _ -> {}))
         .toList();
   }
 

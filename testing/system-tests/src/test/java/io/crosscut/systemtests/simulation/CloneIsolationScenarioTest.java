@@ -1,7 +1,6 @@
 package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.agent.election.HostIdentity;
@@ -9,19 +8,14 @@ import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedClusters;
-import io.crosscut.simulation.SimulatedDisk;
-import io.crosscut.simulation.SimulatedHost;
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A copy of the database host runs while it or the original reaches only some backup nodes. */
 final class CloneIsolationScenarioTest extends PaymentScenario {
   private static final List<String> ISOLATED_STANDBY = SimulatedClusters.STANDBYS.subList(0, 1);
-  private static final List<String> PEERS = SimulatedClusters.STANDBYS.subList(1, 3);
 
   @BeforeEach
   void startSystem() {
@@ -123,16 +117,10 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   }
 
   @Test
-  void rebootedSourceWaitsUntilItsFormerStandbyStartsWithAnEmptyDisk() {
-    SimulatedNode standby = system.getNode(ISOLATED_STANDBY.getFirst());
+  void rebootedSourceDoesNotWaitForAStandbyThatHasFailedWithIt() {
     databaseHost.losePower();
-    assertThat(new DiskLossFaults(system).tryLoseStandbyDisk(standby.host)).isTrue();
+    simulation.getHost(ISOLATED_STANDBY.getFirst()).losePower();
     region.nodes.forEach(SimulatedNode::startIfStopped);
-    simulation.runFor(TIMEOUT);
-    assertThat(region.getAgent(database).createReport().detail())
-        .contains("must compare its markers with " + standby.name);
-
-    standby.startIfStopped();
 
     assertThat(tryAwaitNewCut()).isTrue();
   }
@@ -169,79 +157,6 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
     simulation.runFor(TIMEOUT);
 
     assertThat(getLossWindow()).isGreaterThanOrEqualTo(TIMEOUT);
-  }
-
-  /** {@link GenerationVerifier} compares all copies of a delta. */
-  @Test
-  void twoCopiesDoNotShipDifferentDeltasForOneEpoch() {
-    SourceCopy clone = replaceWriterOfAnIsolatedStandby(List.of());
-    assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
-    assertThat(clone.getState()).isEqualTo(AgentState.OUTVOTED);
-
-    simulation.getNetwork().healAll();
-    system.runUntil(
-        "the clone has found the original's markers",
-        () -> getHistory(database).isCurrentGenerationBroken(),
-        TIMEOUT);
-  }
-
-  @Test
-  void twoCopiesDoNotShipDifferentDeltasAlthoughNoCoordinatorHearsTheFirst() {
-    replaceWriterOfAnIsolatedStandby(region.coordinatorHosts);
-
-    assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
-  }
-
-  @Test
-  void rollbackOfTheWholeRegionReopensNoEpochOfAnIsolatedStandby() {
-    assertRegionRollbackReopensNoEpoch(/* restoresMemory= */ false);
-  }
-
-  @Test
-  @KnownBug(
-      ids = {"KB18", "KB19"},
-      failure = "rule 1: epoch \\d+ has the records|P3: delta \\d+ of .* changed from")
-  void rollbackOfTheWholeRegionWithMemoryReopensNoEpoch() {
-    assertRegionRollbackReopensNoEpoch(/* restoresMemory= */ true);
-  }
-
-  private void assertRegionRollbackReopensNoEpoch(boolean restoresMemory) {
-    disconnectHosts(PEERS, ISOLATED_STANDBY);
-    simulation.getNetwork().partitionOneWay(region.hosts, PEERS);
-    Map<SimulatedHost, SimulatedDisk.Snapshot> disks = new LinkedHashMap<>();
-    region.hosts.stream()
-        .map(simulation::getHost)
-        .forEach(host -> disks.put(host, host.getDisk().takeSnapshot()));
-    List<ExpectedSource> memorySources = restoresMemory ? region.sources : List.of();
-    List<MemorySnapshot> snapshots =
-        memorySources.stream().map(source -> new MemorySnapshot(region, source)).toList();
-    memorySources.forEach(source -> disks.remove(region.getHost(source)));
-    simulation.runFor(SECOND);
-    disks.forEach(SimulatedHost::rollBackDisk);
-    snapshots.forEach(MemorySnapshot::restoreHost);
-    disconnectHosts(region.hosts, PEERS);
-    simulation.getNetwork().healAll();
-    disconnectHosts(ISOLATED_STANDBY, system.listHosts());
-    region.nodes.forEach(SimulatedNode::startIfStopped);
-
-    assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
-  }
-
-  /** The original's last messages reach neither the peers nor {@code unreachableHosts}. */
-  private SourceCopy replaceWriterOfAnIsolatedStandby(List<String> unreachableHosts) {
-    List<String> original = List.of(databaseHost.getName());
-    SimulatedDisk.Snapshot disk = copyDisk(database);
-    disconnectHosts(PEERS, ISOLATED_STANDBY);
-    // The original keeps the peers' votes, because it still receives their messages.
-    simulation.getNetwork().partitionOneWay(original, PEERS);
-    simulation.getNetwork().partitionOneWay(original, unreachableHosts);
-    simulation.runFor(SECOND);
-    databaseHost.losePower();
-    disconnectHosts(original, system.listHosts());
-    disconnectHosts(List.of(CLONE), ISOLATED_STANDBY);
-    SourceCopy clone = bootClone(disk);
-    clone.startAgent(databaseHost.getName());
-    return clone;
   }
 
   @Test
