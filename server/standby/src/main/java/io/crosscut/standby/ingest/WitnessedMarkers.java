@@ -88,11 +88,11 @@ public final class WitnessedMarkers {
 
   void addMarker(SourceMarker added) {
     SourceId id = new SourceId(added.timeline(), added.source());
-    NewestMarker previous = getMarker(id.timeline(), id.source());
-    NewestMarker newest = previous.getMaximum(added.marker());
-    if (newest.equals(previous)) {
+    if (added.marker().epoch() <= getMarker(id.timeline(), id.source()).epoch()) {
       return;
     }
+    // The catalog keeps the saved cut that a manifest names only if a standby stores that manifest.
+    NewestMarker newest = new NewestMarker(added.marker().epoch(), added.marker().hash(), 0, 0);
     Slot previousSlot = slots.get(id);
     long offset = previousSlot == null ? endOffset : previousSlot.offset();
     endOffset = Math.max(endOffset, offset + SLOT_BYTES);
@@ -120,8 +120,7 @@ public final class WitnessedMarkers {
       slot.flip();
       // A failed write leaves a hole.
       if (slot.getInt(CHECKSUM_OFFSET) == Hashes.computeCrc32c(slot.array(), 0, CHECKSUM_OFFSET)) {
-        NewestMarker marker =
-            new NewestMarker(slot.getLong(), slot.getLong(), slot.getLong(), slot.getLong());
+        NewestMarker marker = new NewestMarker(slot.getLong(), slot.getLong(), 0, 0);
         int timeline = slot.getInt();
         int nameLength = slot.get();
         String name = new String(slot.array(), slot.position(), nameLength, US_ASCII);
@@ -135,8 +134,6 @@ public final class WitnessedMarkers {
         ByteBuffer.allocate(SLOT_BYTES)
             .putLong(marker.epoch())
             .putLong(marker.hash())
-            .putLong(marker.topologyEpoch())
-            .putLong(marker.savedEpoch())
             .putInt(id.timeline())
             .put((byte) id.source().length())
             .put(id.source().getBytes(US_ASCII));
