@@ -12,6 +12,9 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.QueryExecutor;
+import org.postgresql.jdbc.EscapeSyntaxCallMode;
 import org.postgresql.jdbc.PSQLSavepoint;
 
 /** Tracks the commits and savepoints of a connection, and wraps its statements. */
@@ -30,8 +33,7 @@ final class ConnectionProxy extends JdbcProxy<Connection> {
           wrapStatement(
               PreparedStatement.class, forward, SqlCommand.parseSql((String) arguments[0]));
       case "prepareCall" ->
-          wrapStatement(
-              CallableStatement.class, forward, SqlCommand.parseSql((String) arguments[0]));
+          wrapStatement(CallableStatement.class, forward, parseCall((String) arguments[0]));
       case "getMetaData" ->
           new MetaDataProxy((DatabaseMetaData) requireNonNull(forward.run()), this).getProxy();
       case "commit", "setAutoCommit" -> {
@@ -54,6 +56,17 @@ final class ConnectionProxy extends JdbcProxy<Connection> {
               : runSavepointCommand(Kind.ROLLBACK_TO_SAVEPOINT, arguments[0], forward);
       default -> forward.run();
     };
+  }
+
+  /** By default the driver turns the JDBC escape for a call into a SELECT, which cannot commit. */
+  private SqlCommand parseCall(String sql) throws SQLException {
+    if (!sql.stripLeading().startsWith("{")) {
+      return SqlCommand.parseSql(sql);
+    }
+    QueryExecutor executor = delegate.unwrap(BaseConnection.class).getQueryExecutor();
+    return executor.getEscapeSyntaxCallMode() == EscapeSyntaxCallMode.SELECT
+        ? SqlCommand.DATA
+        : SqlCommand.PROCEDURE;
   }
 
   private Statement wrapStatement(

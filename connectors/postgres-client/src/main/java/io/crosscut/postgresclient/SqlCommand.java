@@ -35,6 +35,7 @@ record SqlCommand(Kind kind, String argument) {
 
   static final SqlCommand DATA = new SqlCommand(Kind.DATA, "");
   static final SqlCommand SETUP = new SqlCommand(Kind.SETUP, "");
+  static final SqlCommand PROCEDURE = new SqlCommand(Kind.PROCEDURE, "");
   static final SqlCommand SCRIPT = new SqlCommand(Kind.SCRIPT, "");
 
   /** A keyword, a quoted identifier or a string. */
@@ -84,7 +85,7 @@ record SqlCommand(Kind kind, String argument) {
       case "release" -> new SqlCommand(Kind.RELEASE_SAVEPOINT, last);
       case "rollback" ->
           words.contains("to") ? new SqlCommand(Kind.ROLLBACK_TO_SAVEPOINT, last) : SETUP;
-      case "call", "do" -> new SqlCommand(Kind.PROCEDURE, "");
+      case "call", "do" -> PROCEDURE;
       case "commit", "end" ->
           second.equals("prepared")
               ? new SqlCommand(Kind.COMMIT_PREPARED, last)
@@ -109,8 +110,7 @@ record SqlCommand(Kind kind, String argument) {
         String word = matcher.group();
         words.add(isQuoted(word) ? word : word.toLowerCase(Locale.ROOT));
         index = matcher.end();
-      } else if (Character.isWhitespace(sql.charAt(index)) || sql.charAt(index) == '{') {
-        // The brace starts the JDBC escape {call ...}.
+      } else if (Character.isWhitespace(sql.charAt(index))) {
         index++;
       } else {
         break;

@@ -26,7 +26,7 @@ class SqlCommandTest {
           SAVEPOINT Before_Insert                          | SAVEPOINT             | before_insert
           ROLLBACK WORK TO SAVEPOINT "A b"                 | ROLLBACK_TO_SAVEPOINT | A b
           RELEASE a                                        | RELEASE_SAVEPOINT     | a
-          {call archive_rows(?)}                           | PROCEDURE             | ``
+          CALL archive_rows(?)                             | PROCEDURE             | ``
           DO $$ BEGIN COMMIT; END $$                       | PROCEDURE             | ``
           BEGIN; INSERT INTO t VALUES (1); COMMIT          | SCRIPT                | ``
           """)

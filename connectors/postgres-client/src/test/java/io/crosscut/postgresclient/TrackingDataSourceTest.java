@@ -147,6 +147,27 @@ class TrackingDataSourceTest {
   }
 
   @Test
+  void functionCallInAutocommitModeIsTracked() throws SQLException {
+    primary.executeSql(
+        "CREATE FUNCTION pay() RETURNS void AS 'INSERT INTO payment VALUES (1)' LANGUAGE sql");
+    try (PreparedStatement call = connection.prepareCall("{call pay()}")) {
+      call.execute();
+    }
+
+    assertTrackedCommit();
+  }
+
+  @Test
+  void errorOfTheDriverDoesNotUndoAnAutocommitStatement() throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      assertThatThrownBy(() -> statement.executeQuery("INSERT INTO payment VALUES (1)"))
+          .hasMessageContaining("No results");
+    }
+
+    assertTrackedCommit();
+  }
+
+  @Test
   void largeAutocommitBatchIsOneTrackedTransaction() throws SQLException {
     // The driver would commit this batch in pieces, whenever it drains its receive buffer.
     try (PreparedStatement insert = prepareBatch(3000)) {
@@ -288,11 +309,7 @@ class TrackingDataSourceTest {
 
   @Test
   void failedCommitAddsAPositionAndKeepsTheDependencies() throws SQLException {
-    connection.setAutoCommit(false);
-    executeSql("INSERT INTO payment VALUES (2, 1)");
-    connection.rollback();
     long conflictLsn = insertWithoutWrapper(1);
-    connection.setAutoCommit(true);
 
     // The constraint on code is deferred, so the wrapper's COMMIT fails.
     assertFailure("23505", "INSERT INTO payment VALUES (2, 1)");

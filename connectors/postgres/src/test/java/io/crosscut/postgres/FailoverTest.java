@@ -44,10 +44,10 @@ class FailoverTest {
     PositionDependency unreplicated;
     try (TrackedClient client = new TrackedClient(primary)) {
       acknowledged = client.executeSql("INSERT INTO payment VALUES (1)");
-      // No replica gets the WAL of this open transaction, but the reader's position has it.
-      client.executeSql("BEGIN", "INSERT INTO payment VALUES (100)");
+      // No replica gets the WAL of this open transaction, but the client's position has it.
+      primary.pauseBackgroundProcess("walwriter");
       unreplicated =
-          new PositionDependency(acknowledged.streamId(), 1, acknowledged.position() + 1_000_000);
+          client.executeSql("BEGIN", "INSERT INTO payment SELECT generate_series(100, 1100)");
       primary.getProcess().kill();
     }
     assertThatThrownBy(backup::proposeMarker).isNotInstanceOf(SourceDivergedException.class);
@@ -62,9 +62,11 @@ class FailoverTest {
         backup.source.extendMarker(proposal, List.of(acknowledged, unreplicated));
     assertThat(extension.missing()).isEmpty();
     Marker atFork = backup.saveCut(extension.marker());
+    assertThat(WalPosition.decodeMarker(atFork).lsn()).isLessThan(unreplicated.position());
     backup.saveCut();
     primary.executeSql("INSERT INTO payment VALUES (4)");
-    primary.getProcess().kill();
+    // Unlike a killed server, a paused one accepts connections and never answers.
+    primary.getProcess().pause();
     primary = cluster.promoteReplica();
     primary.changeSetting("synchronous_standby_names", "");
     primary.executeSql("INSERT INTO payment VALUES (8)");
@@ -167,6 +169,23 @@ class FailoverTest {
       other.verifyMarker(cut);
     }
     assertThat(backup.startCopy(backup.saveCut()).queryValue(SUM_QUERY)).isEqualTo("3");
+  }
+
+  @Test
+  void deposedAsynchronousPrimaryIsNoticedWhileItRuns() throws Exception {
+    startCluster(1, Replication.ASYNCHRONOUS);
+
+    cluster.promoteReplica();
+
+    primary.waitUntil(
+        () -> {
+          try {
+            backup.saveCut();
+            return false;
+          } catch (SourceDivergedException e) {
+            return true;
+          }
+        });
   }
 
   private void startCluster(int replicaCount, Replication replication, String... settings)

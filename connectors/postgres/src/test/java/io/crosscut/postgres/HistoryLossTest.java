@@ -58,10 +58,7 @@ class HistoryLossTest {
     try (TrackedClient client = new TrackedClient(server)) {
       client.executeSql("INSERT INTO payment VALUES (1)");
       // The WAL writer would flush the record.
-      String walWriterPid =
-          server.queryValue("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'");
-      Commands.runCommand(
-          new ProcessBuilder("sh", "-c", "kill -STOP $0", walWriterPid), Duration.ofMinutes(1));
+      server.pauseBackgroundProcess("walwriter");
       // The start of this record leaves the WAL buffers, and the crash discards its end.
       seen =
           client.executeSql(

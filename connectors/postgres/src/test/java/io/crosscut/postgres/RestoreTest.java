@@ -6,16 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.MutationReader;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ForwardingDisk;
+import io.crosscut.platform.codec.ByteReader;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.postgres.base.BackupDirectory;
 import io.crosscut.postgres.source.PostgresSource;
+import io.crosscut.postgres.wal.Lsn;
+import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.servers.ServerProcess;
 import io.crosscut.servers.ServerUser;
 import io.crosscut.servers.postgres.PostgresCluster;
@@ -25,6 +30,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -258,6 +264,75 @@ class RestoreTest {
   }
 
   @Test
+  void copyStartsIfProductionKeepsItsConfigurationElsewhere() throws Exception {
+    Marker cut = backup.seedSource();
+    Path output = backup.createOutputDirectory();
+    try (RestoreTarget target = TestBackup.openTarget(output)) {
+      SourceWriter writer = backup.openWriter(target);
+      TestBackup.commitBatch(writer, backup.listRecords(cut), new byte[0]);
+      writer.syncRecords();
+      for (String name : List.of("postgresql.conf", "pg_hba.conf", "pg_ident.conf")) {
+        Files.delete(output.resolve("ledger.postgres-partial/files").resolve(name));
+      }
+      target.completeRestore(backup.view);
+    }
+
+    try (PostgresServer copy = cluster.startCopy(output.resolve(TestBackup.SOURCE_NAME))) {
+      assertThat(copy.queryValue("SELECT count(*) FROM payment")).isEqualTo("0");
+    }
+  }
+
+  /** Expiry can then replace a base without the primary. See journal/postgres-expiry.md. */
+  @Test
+  void deltasAlsoContinueABaseThatWasMadeByReplayingTheBackup() throws Exception {
+    Marker first = backup.seedSource();
+    server.executeSql(
+        "INSERT INTO payment VALUES (1)",
+        "SELECT pg_switch_wal()",
+        "CHECKPOINT",
+        "INSERT INTO payment VALUES (2)");
+    Marker floor = backup.saveCut();
+    server.executeSql("INSERT INTO payment VALUES (4)");
+    Marker cut = backup.saveCut();
+    Path replayed = backup.restoreCut(floor);
+    Files.move(replayed.resolve("recovery.signal"), replayed.resolve("standby.signal"));
+    Files.writeString(replayed.resolve("postgresql.auto.conf"), "hot_standby = on\n");
+    long redoLsn;
+    try (PostgresServer standby = cluster.startCopy(replayed)) {
+      standby.waitUntil(() -> standby.queryValue("SELECT sum(id) FROM payment").equals("3"));
+      standby.executeSql("CHECKPOINT");
+      redoLsn = Lsn.parseLsn(standby.queryValue("SELECT redo_lsn FROM pg_control_checkpoint()"));
+      standby.stop();
+    }
+
+    Path output = backup.createOutputDirectory();
+    Path partial = output.resolve("ledger.postgres-partial");
+    try (BackupDirectory rebased = new BackupDirectory(new SystemDisk(), partial)) {
+      // The two metadata keys, and the WAL entries from the segment of the restartpoint on.
+      List<byte[]> records = backup.listRecords(cut);
+      for (int index = 0; index < records.size(); index++) {
+        byte[] record = records.get(index);
+        if (index < 2 || readEntryOffset(record) >= redoLsn - redoLsn % (16 << 20)) {
+          MutationReader.visitMutations(record, 0, record.length, rebased);
+        }
+      }
+      rebased.syncState();
+      assertThat(rebased.getWalStartLsn()).isGreaterThan(WalPosition.decodeMarker(first).lsn());
+    }
+    new SystemDisk().deleteRecursively(replayed.resolve("pg_wal"));
+    Files.createDirectory(replayed.resolve("pg_wal"));
+    Files.delete(replayed.resolve("postgresql.auto.conf"));
+    Files.move(replayed, partial.resolve("files"), StandardCopyOption.REPLACE_EXISTING);
+    try (RestoreTarget target = TestBackup.openTarget(output)) {
+      target.completeRestore(backup.view);
+    }
+
+    try (PostgresServer copy = cluster.startCopy(output.resolve(TestBackup.SOURCE_NAME))) {
+      assertThat(copy.queryValue("SELECT sum(id) FROM payment")).isEqualTo("7");
+    }
+  }
+
+  @Test
   void recordCannotWriteOutsideTheOutput() throws Exception {
     ByteWriter record = new ByteWriter();
     new MutationWriter(record)
@@ -295,6 +370,14 @@ class RestoreTest {
         assertThat(e).hasMessage("injected failure");
       }
     }
+  }
+
+  /** Returns -1 for a record that is no append. */
+  private static long readEntryOffset(byte[] record) throws IOException {
+    ByteWriter append = new ByteWriter();
+    new MutationWriter(append).append(0, ByteBuffer.allocate(0), ByteBuffer.allocate(0));
+    ByteReader input = new ByteReader(record, 0, record.length);
+    return input.readByte() == append.getArray()[0] ? input.readVarLong() : -1;
   }
 
   private static ByteBuffer joinRecords(List<byte[]> records) {

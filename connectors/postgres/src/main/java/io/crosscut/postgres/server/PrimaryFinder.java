@@ -1,19 +1,22 @@
 package io.crosscut.postgres.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Address;
+import io.crosscut.platform.Clock;
 import io.crosscut.postgres.PostgresConfig;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Asks all of a source's servers at once which of them is the primary with the newest timeline. */
 public final class PrimaryFinder {
@@ -24,61 +27,71 @@ public final class PrimaryFinder {
    */
   public record Primary(Address address, boolean isOnlyCandidate) {}
 
-  /** After the first answer, a silent server delays the search by only this much. */
-  private static final long STRAGGLER_TIMEOUT_MS = 200;
+  /** The answers of one round. */
+  private static final class Round {
+    final List<String> descriptions = new ArrayList<>();
+    @Nullable Address primary;
+    long timeline = REPLICA;
+    boolean haveAllAnswered = true;
+  }
 
+  /** A silent server delays a round by only this much. */
+  private static final long ROUND_TIMEOUT_MS = 200;
+
+  private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long REPLICA = 0;
   private static final String TIMELINE_QUERY =
       "SELECT CASE WHEN pg_is_in_recovery() THEN '0'"
           + " ELSE left(pg_walfile_name(pg_current_wal_insert_lsn()), 8) END";
 
-  /** An unanswered query stays for the next search, so that a slow primary is still found. */
-  private final Map<Address, CompletableFuture<Long>> pendingQueries = new HashMap<>();
+  private final Clock clock;
 
-  public Primary findPrimary(PostgresConfig config) throws IOException {
-    List<Address> addresses = config.addresses();
-    pendingQueries.keySet().retainAll(addresses);
-    CompletableFuture<Long> firstAnswer = new CompletableFuture<>();
-    List<CompletableFuture<Long>> queries = new ArrayList<>();
-    for (Address address : addresses) {
-      queries.add(pendingQueries.computeIfAbsent(address, _ -> startQuery(config, address)));
-      var _ = queries.getLast().thenAccept(firstAnswer::complete);
-    }
-    CompletableFuture<Void> allAnswers =
-        CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new));
-    awaitFuture(CompletableFuture.anyOf(firstAnswer, allAnswers), config.getTimeout().toMillis());
-    awaitFuture(allAnswers, STRAGGLER_TIMEOUT_MS);
+  /** An unanswered query stays for the next round, so that a slow primary is still found. */
+  private final Map<Address, CompletableFuture<Long>> queries = new LinkedHashMap<>();
 
-    Address primary = null;
-    long newestTimeline = REPLICA;
-    boolean haveAllAnswered = true;
-    List<String> descriptions = new ArrayList<>();
-    for (int index = 0; index < addresses.size(); index++) {
-      Address address = addresses.get(index);
-      CompletableFuture<Long> query = queries.get(index);
-      Future.State state = query.state();
-      haveAllAnswered &= state == Future.State.SUCCESS;
-      if (state == Future.State.RUNNING) {
-        descriptions.add(address + " does not answer");
-        continue;
-      }
-      pendingQueries.remove(address);
-      if (state == Future.State.FAILED) {
-        if (addresses.size() == 1 && query.exceptionNow() instanceof IOException failure) {
-          throw failure;
-        }
-        descriptions.add(String.valueOf(query.exceptionNow().getMessage()));
-      } else if (query.resultNow() == REPLICA) {
-        descriptions.add(address + " is a replica");
-      } else if (query.resultNow() > newestTimeline) {
-        newestTimeline = query.resultNow();
-        primary = address;
-      }
+  private long polledAtNanos;
+
+  public PrimaryFinder(Clock clock) {
+    this.clock = clock;
+  }
+
+  /**
+   * While a server is silent and no primary has {@code expectedTimeline} or a later one, asks the
+   * others again until the timeout: one of them can be promoted at any moment.
+   */
+  public Primary findPrimary(PostgresConfig config, long expectedTimeline) throws IOException {
+    long deadlineNanos = clock.getMonotonicNanos() + config.getTimeout().toNanos();
+    queries.values().removeIf(Future::isDone);
+    Round round;
+    do {
+      startQueries(config);
+      awaitQueries();
+      round = takeAnswers();
+    } while (round.timeline < expectedTimeline
+        && !queries.isEmpty()
+        && clock.getMonotonicNanos() - deadlineNanos < 0);
+    if (round.primary == null) {
+      throw new IOException(
+          "found no PostgreSQL primary: " + String.join("; ", round.descriptions));
     }
-    if (primary == null) {
-      throw new IOException("found no PostgreSQL primary: " + String.join("; ", descriptions));
+    return new Primary(round.primary, round.haveAllAnswered);
+  }
+
+  /** Returns the newest timeline that a primary has reported since the last call; never waits. */
+  public long pollNewestTimeline(PostgresConfig config) {
+    long timeline = takeAnswers().timeline;
+    if (clock.getMonotonicNanos() - polledAtNanos > POLL_INTERVAL_NANOS) {
+      polledAtNanos = clock.getMonotonicNanos();
+      startQueries(config);
     }
-    return new Primary(primary, haveAllAnswered);
+    return timeline;
+  }
+
+  private void startQueries(PostgresConfig config) {
+    queries.keySet().retainAll(config.addresses());
+    for (Address address : config.addresses()) {
+      queries.computeIfAbsent(address, _ -> startQuery(config, address));
+    }
   }
 
   private static CompletableFuture<Long> startQuery(PostgresConfig config, Address address) {
@@ -99,14 +112,39 @@ public final class PrimaryFinder {
     return timeline;
   }
 
-  private static void awaitFuture(Future<?> future, long timeoutMs) throws InterruptedIOException {
+  private void awaitQueries() throws InterruptedIOException {
     try {
-      future.get(timeoutMs, MILLISECONDS);
+      CompletableFuture.allOf(queries.values().toArray(CompletableFuture<?>[]::new))
+          .get(ROUND_TIMEOUT_MS, MILLISECONDS);
     } catch (ExecutionException | TimeoutException _) {
-      // The caller examines each query.
+      // takeAnswers examines each query.
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while searching for the PostgreSQL primary");
     }
+  }
+
+  private Round takeAnswers() {
+    Round round = new Round();
+    for (var entry : new LinkedHashMap<>(queries).entrySet()) {
+      Address address = entry.getKey();
+      Future<Long> query = entry.getValue();
+      if (!query.isDone()) {
+        round.haveAllAnswered = false;
+        round.descriptions.add(address + " does not answer");
+        continue;
+      }
+      queries.remove(address);
+      if (query.state() == Future.State.FAILED) {
+        round.haveAllAnswered = false;
+        round.descriptions.add(String.valueOf(query.exceptionNow().getMessage()));
+      } else if (query.resultNow() == REPLICA) {
+        round.descriptions.add(address + " is a replica");
+      } else if (query.resultNow() > round.timeline) {
+        round.timeline = query.resultNow();
+        round.primary = address;
+      }
+    }
+    return round;
   }
 }

@@ -25,7 +25,7 @@ final class LiveHistory implements WalInput {
 
   private final Supplier<PostgresConfig> config;
   private final Clock clock;
-  private final PrimaryFinder finder = new PrimaryFinder();
+  private final PrimaryFinder finder;
 
   /** Those that the present session has in its WAL, oldest first. */
   private final SequencedSet<Probe> verifiedProbes = new LinkedHashSet<>();
@@ -33,15 +33,19 @@ final class LiveHistory implements WalInput {
   private @Nullable PrimarySession session;
   private boolean isOnlyCandidate;
 
+  /** The newest one that a marker or a server has named. */
+  private long expectedTimeline = 1;
+
   LiveHistory(Supplier<PostgresConfig> config, Clock clock) {
     this.config = config;
     this.clock = clock;
+    finder = new PrimaryFinder(clock);
   }
 
   /** Connects if there is no session. */
   PrimarySession getSession() throws IOException {
     if (session == null) {
-      PrimaryFinder.Primary primary = finder.findPrimary(config.get());
+      PrimaryFinder.Primary primary = finder.findPrimary(config.get(), expectedTimeline);
       isOnlyCandidate = primary.isOnlyCandidate();
       session = PrimarySession.openSession(config.get(), primary.address(), clock);
     }
@@ -64,6 +68,10 @@ final class LiveHistory implements WalInput {
 
   /** Returns a new end position, which includes every write that any client has seen. */
   WalPosition readEndPosition(@Nullable WalPosition previous) throws IOException {
+    // Without a synchronous replica, a deposed primary still commits, and would seem up to date.
+    if (!getSession().getLastProbe().isReplicated() && config.get().addresses().size() > 1) {
+      expectTimeline(finder.pollNewestTimeline(config.get()));
+    }
     if (previous != null) {
       verifyContinuation(previous);
     }
@@ -93,20 +101,16 @@ final class LiveHistory implements WalInput {
 
   /** Throws {@link SourceDivergedException} unless the WAL up to {@code probe} is unchanged. */
   void verifyProbe(Probe probe) throws IOException {
-    PrimarySession current = getSession();
     if (verifiedProbes.contains(probe)) {
       return;
     }
+    expectTimeline(probe.timeline());
+    PrimarySession current = getSession();
     if (probe.systemIdentifier() != current.getSystemIdentifier()) {
       throw new SourceDivergedException(
           "%s has system identifier %d, but the backup has %d"
               .formatted(
                   describeServer(), current.getSystemIdentifier(), probe.systemIdentifier()));
-    }
-    if (probe.timeline() > current.getHistory().timeline()) {
-      // Another agent has followed a failover, and this session may be with the deposed primary.
-      closeSession();
-      current = getSession();
     }
     long forkLsn = findForkLsn(probe);
     if (probe.endLsn() > current.getLastProbe().endLsn()) {
@@ -126,6 +130,14 @@ final class LiveHistory implements WalInput {
       throw e;
     }
     rememberProbe(probe);
+  }
+
+  /** Leaves a primary that {@code timeline} may have replaced. */
+  private void expectTimeline(long timeline) {
+    expectedTimeline = Math.max(expectedTimeline, timeline);
+    if (session != null && timeline > session.getHistory().timeline()) {
+      closeSession();
+    }
   }
 
   /** Returns where the server has left the timeline of {@code probe}, which must be after it. */

@@ -73,7 +73,7 @@ public final class PostgresSource implements Source, CutClosure, ServerInspectio
   public SourceSnapshot openSnapshot() throws IOException {
     slots.retainNewWal(history.getSession().getSqlConnection());
     tokens.reset();
-    return spool.takeSnapshot(history);
+    return spool.takeSnapshot(history.getSession());
   }
 
   @Override

@@ -57,12 +57,12 @@ final class SnapshotSpool {
   }
 
   /** The caller has made the server retain its WAL. */
-  SourceSnapshot takeSnapshot(LiveHistory history) throws IOException {
+  SourceSnapshot takeSnapshot(PrimarySession session) throws IOException {
     deleteUnusedSnapshots();
     PrivateFiles.createDirectories(config.get().spoolDirectory());
     Path root = config.get().spoolDirectory().resolve(getDirectoryPrefix() + UUID.randomUUID());
     try (BackupDirectory directory = new BackupDirectory(disk, root)) {
-      copyServer(history, directory);
+      copyServer(session, directory);
       directory.syncState();
       return new Snapshot(root, directory);
     } catch (IOException e) {
@@ -84,9 +84,8 @@ final class SnapshotSpool {
     return snapshot;
   }
 
-  private static void copyServer(LiveHistory history, BackupDirectory directory)
+  private static void copyServer(PrimarySession session, BackupDirectory directory)
       throws IOException {
-    PrimarySession session = history.getSession();
     SortedMap<String, String> settings = new TreeMap<>();
     for (List<String> row : session.getSqlConnection().queryRows(SETTINGS_QUERY)) {
       settings.put(row.get(0), row.get(1));
@@ -100,7 +99,8 @@ final class SnapshotSpool {
     try (ReplicationConnection connection = session.openReplicationConnection()) {
       startLsn = BaseBackupReader.copyFiles(connection, directory);
     }
-    WalPosition end = history.readEndPosition(null);
+    // Only this session is certain to continue the history of the copied files.
+    WalPosition end = session.commitProbe().getEndPosition();
     // Recovery validates the header of the first segment, so the copy starts there.
     WalCopier copier =
         new WalCopier(

@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /** A primary and its streaming replicas, with the settings and the role that a backup needs. */
@@ -41,6 +43,7 @@ public final class PostgresCluster implements Closeable {
   private final PortReservation ports = resources.add(new PortReservation());
   private final String password = UUID.randomUUID().toString();
   private final List<PostgresServer> servers = new ArrayList<>();
+  private final Set<PostgresServer> pastAndPresentPrimaries = new HashSet<>();
   private final PostgresPrograms programs = PostgresPrograms.findOrInstall();
   private final Path directory;
   private final Replication replication;
@@ -50,6 +53,7 @@ public final class PostgresCluster implements Closeable {
     this.directory = directory;
     this.replication = replication;
     primary = addServer();
+    pastAndPresentPrimaries.add(primary);
   }
 
   /** Starts one server. See {@link #startCluster}. */
@@ -86,9 +90,11 @@ public final class PostgresCluster implements Closeable {
     return primary;
   }
 
-  /** Returns the servers other than the primary that are running. */
+  /** Returns the running servers that have never been the primary. */
   public List<PostgresServer> listReplicas() {
-    return servers.stream().filter(server -> server != primary && server.isRunning()).toList();
+    return servers.stream()
+        .filter(server -> !pastAndPresentPrimaries.contains(server) && server.isRunning())
+        .toList();
   }
 
   public List<Address> listAddresses() {
@@ -101,8 +107,8 @@ public final class PostgresCluster implements Closeable {
   }
 
   /**
-   * Promotes the replica that has received the most WAL, and makes the others follow it. The caller
-   * has stopped or killed the primary.
+   * Promotes the replica that has received the most WAL, and makes the others follow it. The former
+   * primary stays as it is.
    */
   public PostgresServer promoteReplica() throws IOException, SQLException {
     PostgresServer successor = null;
@@ -119,6 +125,7 @@ public final class PostgresCluster implements Closeable {
       throw new IOException("no replica is running");
     }
     primary = successor;
+    pastAndPresentPrimaries.add(primary);
     // Before the promotion, so that no commit is acknowledged without a replica.
     requireSynchronousReplica();
     primary.promote();

@@ -112,6 +112,13 @@ public final class PostgresServer implements Closeable {
     }
   }
 
+  /** Sends SIGSTOP to the process with {@code backendType}, such as {@code walwriter}. */
+  public void pauseBackgroundProcess(String backendType) throws IOException, SQLException {
+    String pid =
+        queryValue("SELECT pid FROM pg_stat_activity WHERE backend_type = '" + backendType + "'");
+    Commands.runCommand(new ProcessBuilder("sh", "-c", "kill -s STOP $0", pid), TIMEOUT);
+  }
+
   /** Makes this replica a primary on a new timeline. */
   public void promote() throws IOException, SQLException {
     executeSql("SELECT pg_promote(false)");
