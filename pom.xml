@@ -45,6 +45,7 @@
     <module>testing/server-support</module>
     <module>testing/simulation</module>
     <module>testing/bench</module>
+    <module>testing/external-tests</module>
     <module>testing/history-check</module>
     <module>testing/system-tests</module>
     <module>examples</module>

@@ -1,0 +1,139 @@
+package io.crosscut.externaltests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.platform.ResourceStack;
+import io.crosscut.platform.codec.Json;
+import io.crosscut.platform.system.PortReservation;
+import io.crosscut.servers.Commands;
+import io.crosscut.servers.ServerProcess;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Three coordinators, three standbys and an agent for each source, as processes of the launcher.
+ */
+final class BackupCluster implements Closeable {
+  private static final Path LAUNCHER = Path.of("../../crosscut").toAbsolutePath().normalize();
+  private static final Duration TIMEOUT = Duration.ofMinutes(4);
+  private static final int NODE_COUNT = 3;
+
+  private final ResourceStack resources = new ResourceStack();
+  private final PortReservation ports = resources.add(new PortReservation());
+  private final Map<String, ServerProcess> agents = new HashMap<>();
+  private final Path directory;
+  private final Path configFile;
+  private final List<String> sourceNames;
+
+  /** Writes the configuration. {@code sourceTables} is TOML that defines {@code sourceNames}. */
+  BackupCluster(Path directory, String sourceTables, String... sourceNames) throws IOException {
+    this.directory = directory;
+    this.sourceNames = List.of(sourceNames);
+    StringBuilder text =
+        new StringBuilder(
+            "cluster_id = \"%s\"\ncontrol_directory = \"control\"\n\n%s"
+                .formatted(UUID.randomUUID(), sourceTables));
+    for (int index = 0; index < NODE_COUNT; index++) {
+      for (String role : List.of("coordinator", "standby")) {
+        text.append(formatNode(role, role + "-" + index, "address", ports.allocateAddress()));
+      }
+    }
+    for (String source : sourceNames) {
+      text.append(formatNode("agent", "agent-" + source, "source", source));
+    }
+    configFile = Files.writeString(directory.resolve("crosscut.toml"), text);
+  }
+
+  void startNodes() throws IOException {
+    runCommand("certificates", "issue");
+    for (int index = 0; index < NODE_COUNT; index++) {
+      startNode("coordinator", "coordinator-" + index);
+      startNode("standby", "standby-" + index);
+    }
+    for (String source : sourceNames) {
+      startAgent(source);
+    }
+  }
+
+  void startAgent(String source) throws IOException {
+    agents.put(source, startNode("agent", "agent-" + source));
+  }
+
+  ServerProcess getAgent(String source) {
+    return agents.get(source);
+  }
+
+  /** Returns the standard output and error. Throws if the exit code is not 0. */
+  String runCommand(Object... arguments) throws IOException {
+    return Commands.runCommand(createCommand(arguments), TIMEOUT);
+  }
+
+  JsonNode runJsonCommand(Object... arguments) throws IOException {
+    String output = runCommand(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray());
+    return Json.MAPPER.readTree(output.substring(output.indexOf('{')));
+  }
+
+  /** Polls {@code condition}, whose {@link IOException} counts as false. */
+  void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long startNanos = System.nanoTime();
+    while (true) {
+      String failure = "";
+      try {
+        if (condition.call()) {
+          return;
+        }
+      } catch (IOException e) {
+        failure = e.toString();
+      }
+      for (ServerProcess agent : agents.values()) {
+        failure += "\n" + agent.readLogTail();
+      }
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("time until %s%n%s", description, failure)
+          .isLessThan(TIMEOUT);
+      Thread.sleep(100);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    resources.close();
+  }
+
+  private ServerProcess startNode(String role, String name) throws IOException {
+    return resources.add(
+        ServerProcess.startServer(
+            name, createCommand(role, "--name", name), directory.resolve(name + ".log")));
+  }
+
+  private ProcessBuilder createCommand(Object... arguments) {
+    List<String> command = new ArrayList<>(List.of(LAUNCHER.toString()));
+    Stream.of(arguments).map(Object::toString).forEach(command::add);
+    command.addAll(List.of("--config", configFile.toString()));
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("CROSSCUT_CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CROSSCUT_JAVA_OPTIONS", "-Djava.io.tmpdir=" + directory);
+    return builder;
+  }
+
+  private String formatNode(String role, String name, String key, Object value) throws IOException {
+    String table =
+        "\n[[%s]]\nname = \"%s\"\ndata_directory = \"data/%2$s\"\n%s = \"%s\"\nhttp_address = \"%s\"\n"
+            .formatted(role, name, key, value, ports.allocateAddress());
+    // An agent also takes the next port.
+    var _ = ports.allocateAddress();
+    return table;
+  }
+}

@@ -1,0 +1,142 @@
+package io.crosscut.externaltests;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.platform.ResourceStack;
+import io.crosscut.postgresclient.TrackingDataSource;
+import io.crosscut.servers.ServerUser;
+import io.crosscut.servers.postgres.PostgresCluster;
+import io.crosscut.servers.postgres.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Instant;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Backs up two PostgreSQL sources. Each payment in one follows its receipt in the other. */
+class PostgresBackupTest {
+  private static final String COUNT_QUERY = "SELECT count(*) FROM item";
+
+  @TempDir Path directory;
+  private final ResourceStack resources = new ResourceStack();
+  private final DependencyContext context = new DependencyContext();
+  private PostgresCluster receipts;
+  private PostgresCluster ledger;
+  private BackupCluster backup;
+  private int paymentCount;
+
+  @AfterEach
+  void stopProcesses() throws IOException {
+    resources.close();
+  }
+
+  @Test
+  void paymentsAreRestoredAfterAnAgentRestartAndAFailover() throws Exception {
+    ServerUser.transferOwnership(directory);
+    receipts = resources.add(PostgresCluster.startServer(directory.resolve("receipts")));
+    ledger =
+        resources.add(
+            PostgresCluster.startCluster(
+                directory.resolve("ledger"), 1, PostgresCluster.Replication.SYNCHRONOUS));
+    receipts.getPrimary().executeSql("CREATE TABLE item (id int PRIMARY KEY)");
+    ledger.getPrimary().executeSql("CREATE TABLE item (id int PRIMARY KEY)");
+    writePayments(10);
+    backup =
+        resources.add(
+            new BackupCluster(
+                directory,
+                formatTable("receipts", receipts) + formatTable("ledger", ledger),
+                "receipts",
+                "ledger"));
+    backup.startNodes();
+    long firstEpoch = awaitSavedPayments();
+
+    backup.getAgent("ledger").kill();
+    writePayments(10);
+    backup.startAgent("ledger");
+    awaitSavedPayments();
+    writePayments(10);
+    ledger.getPrimary().getProcess().kill();
+    ledger.promoteReplica().changeSetting("synchronous_standby_names", "");
+    writePayments(10);
+    long lastEpoch = awaitSavedPayments();
+
+    JsonNode cuts = backup.runJsonCommand("cuts", "list");
+    assertThat(cuts.get("breaks")).isEmpty();
+    assertThat(cuts.get("restorable")).as("ranges of cuts").hasSize(1);
+    assertThat(backup.runCommand("cuts", "show", lastEpoch)).contains("on timeline 2");
+    assertRestoredCounts(firstEpoch, 10);
+    assertRestoredCounts(lastEpoch, 40);
+  }
+
+  private void writePayments(int count) throws SQLException {
+    try (Connection receiptConnection = openConnection(receipts);
+        Connection ledgerConnection = openConnection(ledger);
+        Statement receiptStatement = receiptConnection.createStatement();
+        Statement ledgerStatement = ledgerConnection.createStatement()) {
+      for (int index = 0; index < count; index++) {
+        String insert = "INSERT INTO item VALUES (" + ++paymentCount + ")";
+        receiptStatement.execute(insert);
+        ledgerStatement.execute(insert);
+      }
+    }
+  }
+
+  private Connection openConnection(PostgresCluster cluster) throws SQLException {
+    return new TrackingDataSource(
+            cluster.getPrimary().createDataSource(PostgresServer.SUPERUSER), () -> context)
+        .getConnection();
+  }
+
+  /** Returns a saved cut that has every payment so far. */
+  private long awaitSavedPayments() throws Exception {
+    Instant writtenAt = Instant.now();
+    long[] epoch = {0};
+    backup.waitUntil(
+        "a cut after " + writtenAt + " is saved",
+        () -> {
+          JsonNode cut = backup.runJsonCommand("cuts", "show", "latest");
+          epoch[0] = cut.get("epoch").asLong();
+          return Instant.parse(cut.get("next_epoch_opened_at").asString()).isAfter(writtenAt);
+        });
+    return epoch[0];
+  }
+
+  private void assertRestoredCounts(long epoch, int expectedCount) throws Exception {
+    Path output = directory.resolve("restored-" + epoch);
+    backup.runCommand("restore", "--cut", epoch, "--output", output, "--read-back");
+    ServerUser.transferOwnership(output);
+    try (PostgresServer receiptCopy = receipts.startCopy(output.resolve("receipts"));
+        PostgresServer ledgerCopy = ledger.startCopy(output.resolve("ledger"))) {
+      assertThat(receiptCopy.queryValue(COUNT_QUERY)).isEqualTo(Integer.toString(expectedCount));
+      assertThat(ledgerCopy.queryValue(COUNT_QUERY)).isEqualTo(Integer.toString(expectedCount));
+    }
+  }
+
+  private static String formatTable(String name, PostgresCluster cluster) {
+    return """
+    [[postgres]]
+    name = "%s"
+    host = "%s"
+    addresses = [%s]
+    user = "%s"
+    password_file = "%s"
+    spool_directory = "spool"
+    """
+        .formatted(
+            name,
+            cluster.getPrimary().getAddress().host(),
+            cluster.listAddresses().stream()
+                .map(address -> "\"" + address + "\"")
+                .collect(joining(", ")),
+            PostgresCluster.BACKUP_USER,
+            cluster.getPasswordFile());
+  }
+}
