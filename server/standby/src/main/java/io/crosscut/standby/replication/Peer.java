@@ -123,8 +123,7 @@ public final class Peer implements RepairSource {
 
   /** Sends {@code addresses} unless the present connection has carried them. */
   public void sendAddresses(PeerAddresses addresses) {
-    if (!addresses.equals(sentAddresses)
-        && stateDialer.getProtocolVersion() >= PeerAddresses.MIN_PROTOCOL) {
+    if (!addresses.equals(sentAddresses) && stateDialer.isConnected()) {
       stateDialer.send(addresses);
       sentAddresses = addresses;
     }
