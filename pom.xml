@@ -32,6 +32,8 @@
     <module>tools/cli</module>
     <module>connectors/api</module>
     <module>connectors/external-client</module>
+    <module>connectors/kafka</module>
+    <module>connectors/kafka-client</module>
     <module>connectors/postgres</module>
     <module>connectors/postgres-client</module>
     <module>connectors/s3</module>

@@ -1,0 +1,87 @@
+package io.crosscut.kafka;
+
+import io.crosscut.connector.config.ClusterView;
+import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.restore.ServerConnector;
+import io.crosscut.connector.restore.StagedSource;
+import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.kafka.cut.CutCodec;
+import io.crosscut.kafka.restore.KafkaRestore;
+import io.crosscut.kafka.source.KafkaSource;
+import io.crosscut.platform.Clock;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.UsageException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Backs up the topics and group offsets of an unmodified Kafka cluster; see docs/kafka.md. This
+ * class and its table load without Kafka's client library.
+ */
+public final class KafkaConnector implements ServerConnector {
+  @Override
+  public String getTableName() {
+    return KafkaConfig.SERVICE;
+  }
+
+  @Override
+  public Class<KafkaConfig> getConfigType() {
+    return KafkaConfig.class;
+  }
+
+  @Override
+  public Set<String> listServices() {
+    return Set.of(KafkaConfig.SERVICE);
+  }
+
+  @Override
+  public void validateSources(ClusterView cluster, List<SourceTopology> committedSources) {
+    List<KafkaConfig> tables = cluster.listSources(KafkaConfig.class);
+    for (KafkaConfig table : tables) {
+      if (table.topics().isEmpty()) {
+        throw new UsageException(
+            "[[kafka]] '" + table.name() + "' has no topics; list those to back up in that key");
+      }
+      for (KafkaConfig other : tables) {
+        if (!other.name().equals(table.name()) && other.sharesBrokerWith(table)) {
+          throw new UsageException(
+              ("[[kafka]] '%s' and '%s' name the same broker; list all topics of a cluster in one"
+                      + " table, because a transaction can span them")
+                  .formatted(table.name(), other.name()));
+        }
+      }
+    }
+  }
+
+  @Override
+  public Object describePosition(Position position) {
+    return CutCodec.describePosition(position);
+  }
+
+  @Override
+  public Source createSource(
+      Supplier<? extends ClusterView> cluster, String sourceName, Clock clock, Disk disk) {
+    return new KafkaSource(() -> cluster.get().getSource(sourceName, KafkaConfig.class));
+  }
+
+  @Override
+  public void validateDestination(
+      SourceConfig destination, ClusterView production, Path stateDirectory) throws IOException {
+    try (KafkaRestore restore = new KafkaRestore((KafkaConfig) destination, stateDirectory)) {
+      restore.validateDestination(production.listSources(KafkaConfig.class));
+    }
+  }
+
+  @Override
+  public List<String> loadSource(StagedSource source, SourceConfig destination, Path stateDirectory)
+      throws IOException {
+    try (KafkaRestore restore = new KafkaRestore((KafkaConfig) destination, stateDirectory)) {
+      return restore.loadSource(source);
+    }
+  }
+}

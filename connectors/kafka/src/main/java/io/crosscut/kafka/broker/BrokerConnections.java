@@ -1,0 +1,194 @@
+package io.crosscut.kafka.broker;
+
+import io.crosscut.kafka.KafkaConfig;
+import io.crosscut.platform.Futures;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Sends requests of Kafka's protocol, with the client library's TLS, SASL and version negotiation.
+ * The library's consumer cannot be used: it hides producer ids, control records and the bytes of a
+ * batch. Not thread-safe.
+ */
+public final class BrokerConnections implements Closeable {
+  /** A request, and the broker that receives it. */
+  public record Call(Node broker, AbstractRequest.Builder<?> request) {}
+
+  private static final int MAX_IN_FLIGHT_REQUESTS = 5;
+  private static final long POLL_TIMEOUT_MS = 50;
+
+  private final Metrics metrics = new Metrics();
+  private final NetworkClient client;
+
+  BrokerConnections(KafkaConfig config) throws IOException {
+    client = ClientSettings.createClient(config, this::createNetworkClient);
+  }
+
+  /** Sends all {@code calls} concurrently, and returns their responses in the same order. */
+  public <T extends AbstractResponse> List<T> sendToAll(
+      List<Call> calls, Class<T> responseType, Duration timeout) throws IOException {
+    return new Exchange(calls, timeout)
+        .awaitResponses(calls.size()).stream().map(responseType::cast).toList();
+  }
+
+  /** Sends all {@code calls} concurrently, and returns the first response. */
+  public <T extends AbstractResponse> T sendToAny(
+      List<Call> calls, Class<T> responseType, Duration timeout) throws IOException {
+    return responseType.cast(new Exchange(calls, timeout).awaitResponses(1).getFirst());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+
+  private NetworkClient createNetworkClient(Properties settings) {
+    AdminClientConfig config = new AdminClientConfig(settings);
+    LogContext logContext = new LogContext();
+    Selector selector =
+        new Selector(
+            config.getLong(AdminClientConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG),
+            metrics,
+            Time.SYSTEM,
+            "crosscut",
+            ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
+            logContext);
+    long setupTimeoutMs =
+        config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG);
+    return new NetworkClient(
+        selector,
+        new ManualMetadataUpdater(),
+        config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
+        MAX_IN_FLIGHT_REQUESTS,
+        /* reconnectBackoffMs= */ 0,
+        /* reconnectBackoffMax= */ 0,
+        config.getInt(AdminClientConfig.SEND_BUFFER_CONFIG),
+        config.getInt(AdminClientConfig.RECEIVE_BUFFER_CONFIG),
+        /* defaultRequestTimeoutMs= */ Integer.MAX_VALUE,
+        setupTimeoutMs,
+        setupTimeoutMs,
+        Time.SYSTEM,
+        /* discoverBrokerVersions= */ true,
+        new ApiVersions(),
+        logContext,
+        MetadataRecoveryStrategy.NONE,
+        BootstrapConfiguration.DISABLED,
+        /* metadataClusterCheckEnable= */ false);
+  }
+
+  /** Concurrent calls with one deadline. */
+  private final class Exchange {
+    private final List<Call> calls;
+    private final Duration timeout;
+    private final long startNanos = System.nanoTime();
+    private final Set<Integer> unsentIndexes = new TreeSet<>();
+    private final Set<Integer> pendingIndexes = new TreeSet<>();
+    private final SortedMap<Integer, AbstractResponse> responses = new TreeMap<>();
+    private final List<String> failures = new ArrayList<>();
+
+    Exchange(List<Call> calls, Duration timeout) {
+      this.calls = calls;
+      this.timeout = timeout;
+      IntStream.range(0, calls.size()).forEach(unsentIndexes::add);
+      pendingIndexes.addAll(unsentIndexes);
+    }
+
+    List<AbstractResponse> awaitResponses(int requiredCount) throws IOException {
+      try {
+        while (responses.size() < requiredCount) {
+          if (responses.size() + pendingIndexes.size() < requiredCount) {
+            throw new IOException(String.join("; ", failures));
+          } else if (Thread.currentThread().isInterrupted()) {
+            throw Futures.convertInterruption();
+          } else if (System.nanoTime() - startNanos > timeout.toNanos()) {
+            String problem = "did not answer within " + timeout.toMillis() + " ms";
+            List.copyOf(pendingIndexes).forEach(index -> recordFailure(index, problem));
+          } else {
+            advanceCalls();
+          }
+        }
+        return List.copyOf(responses.values());
+      } finally {
+        for (int index = 0; index < calls.size(); index++) {
+          if (!responses.containsKey(index)) {
+            client.disconnect(calls.get(index).broker.idString());
+          }
+        }
+      }
+    }
+
+    private void advanceCalls() {
+      for (int index : List.copyOf(unsentIndexes)) {
+        Call call = calls.get(index);
+        long nowMs = Time.SYSTEM.milliseconds();
+        if (client.ready(call.broker, nowMs)) {
+          unsentIndexes.remove(index);
+          client.send(
+              client.newClientRequest(
+                  call.broker.idString(),
+                  call.request,
+                  nowMs,
+                  /* expectResponse= */ true,
+                  Integer.MAX_VALUE,
+                  response -> recordResponse(index, response)),
+              nowMs);
+        }
+      }
+      client.poll(POLL_TIMEOUT_MS, Time.SYSTEM.milliseconds());
+      for (int index : List.copyOf(unsentIndexes)) {
+        Node broker = calls.get(index).broker;
+        if (client.connectionFailed(broker)) {
+          Exception refusal = client.authenticationException(broker);
+          recordFailure(
+              index,
+              refusal == null
+                  ? "is unreachable, or needs another security.protocol"
+                  : "failed the authentication: " + refusal.getMessage());
+        }
+      }
+    }
+
+    private void recordResponse(int index, ClientResponse response) {
+      if (response.hasResponse()) {
+        pendingIndexes.remove(index);
+        responses.put(index, response.responseBody());
+      } else if (response.versionMismatch() != null) {
+        recordFailure(index, "is too old: " + response.versionMismatch().getMessage());
+      } else {
+        recordFailure(index, "closed the connection");
+      }
+    }
+
+    private void recordFailure(int index, String problem) {
+      Node broker = calls.get(index).broker;
+      unsentIndexes.remove(index);
+      pendingIndexes.remove(index);
+      failures.add("broker " + broker.host() + ":" + broker.port() + " " + problem);
+    }
+  }
+}

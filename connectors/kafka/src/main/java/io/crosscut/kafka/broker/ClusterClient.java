@@ -1,0 +1,221 @@
+package io.crosscut.kafka.broker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.kafka.KafkaConfig;
+import io.crosscut.kafka.broker.BrokerConnections.Call;
+import io.crosscut.kafka.cut.PartitionId;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the leaders, offsets and settings of topics. Not thread-safe. */
+public final class ClusterClient implements Closeable {
+  /** An offset that a partition's leader reports. */
+  public enum OffsetKind {
+    LOG_START(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED),
+    LAST_STABLE(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED),
+    /**
+     * A new leader refuses this request until its high watermark has reached the old leader's
+     * (KIP-207). A fetch response would report the lower one.
+     */
+    HIGH_WATERMARK(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
+
+    private final long timestamp;
+    private final IsolationLevel isolationLevel;
+
+    OffsetKind(long timestamp, IsolationLevel isolationLevel) {
+      this.timestamp = timestamp;
+      this.isolationLevel = isolationLevel;
+    }
+  }
+
+  /** Limits a request that a broker answers from memory, and so the wait for a frozen broker. */
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Also covers the first TLS and SASL handshakes of a process. */
+  private static final Duration BOOTSTRAP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final KafkaConfig config;
+  private final BrokerConnections connections;
+  private @Nullable ClusterLayout layout;
+
+  public ClusterClient(KafkaConfig config) throws IOException {
+    this.config = config;
+    connections = new BrokerConnections(config);
+  }
+
+  public static void requireSuccess(short errorCode, String action, Object subject)
+      throws IOException {
+    Errors error = Errors.forCode(errorCode);
+    if (error != Errors.NONE) {
+      throw new IOException(
+          "cannot %s %s: %s (%s)".formatted(action, subject, error, error.message()),
+          error.exception());
+    }
+  }
+
+  public BrokerConnections getConnections() {
+    return connections;
+  }
+
+  /** Returns the result of the last {@link #refreshLayout}. */
+  public ClusterLayout getLayout() throws IOException {
+    if (layout == null) {
+      throw new IOException("the last request for the partitions' leaders has failed");
+    }
+    return layout;
+  }
+
+  /**
+   * Asks every leader about {@code topics}. After a failure, it first asks any bootstrap server.
+   */
+  public ClusterLayout refreshLayout(Collection<String> topics) throws IOException {
+    MetadataRequest.Builder request =
+        new MetadataRequest.Builder(List.copyOf(topics), /* allowAutoTopicCreation= */ false);
+    ClusterLayout known = layout;
+    layout = null;
+    if (known == null || known.listLeaderBrokers().isEmpty()) {
+      known =
+          ClusterLayout.mergeResponses(
+              List.of(
+                  connections.sendToAny(
+                      createCalls(listBootstrapNodes(), request),
+                      MetadataResponse.class,
+                      BOOTSTRAP_TIMEOUT)));
+    }
+    List<Node> leaders = known.listLeaderBrokers();
+    layout =
+        leaders.isEmpty()
+            ? known
+            : ClusterLayout.mergeResponses(
+                connections.sendToAll(
+                    createCalls(leaders, request), MetadataResponse.class, REQUEST_TIMEOUT));
+    return layout;
+  }
+
+  public Map<PartitionId, Long> readOffsets(Collection<PartitionId> partitions, OffsetKind kind)
+      throws IOException {
+    Map<Node, Map<TopicPartition, ListOffsetsPartition>> queriesByBroker = new HashMap<>();
+    for (PartitionId partition : partitions) {
+      queriesByBroker
+          .computeIfAbsent(getLayout().getLeaderBroker(partition), _ -> new HashMap<>())
+          .put(
+              new TopicPartition(partition.topic(), partition.index()),
+              new ListOffsetsPartition()
+                  .setPartitionIndex(partition.index())
+                  .setCurrentLeaderEpoch(getLayout().getLeader(partition).epoch())
+                  .setTimestamp(kind.timestamp));
+    }
+    List<Call> calls = new ArrayList<>();
+    queriesByBroker.forEach(
+        (broker, queries) ->
+            calls.add(
+                new Call(
+                    broker,
+                    ListOffsetsRequest.Builder.forConsumer(true, kind.isolationLevel)
+                        .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(queries)))));
+    Map<PartitionId, Long> offsets = new HashMap<>();
+    for (ListOffsetsResponse response :
+        connections.sendToAll(calls, ListOffsetsResponse.class, REQUEST_TIMEOUT)) {
+      for (ListOffsetsTopicResponse topic : response.topics()) {
+        for (ListOffsetsPartitionResponse answer : topic.partitions()) {
+          PartitionId partition = new PartitionId(topic.name(), answer.partitionIndex());
+          requireSuccess(answer.errorCode(), "read the offsets of", partition);
+          offsets.put(partition, answer.offset());
+        }
+      }
+    }
+    return offsets;
+  }
+
+  public long readOffset(PartitionId partition, OffsetKind kind) throws IOException {
+    return requireNonNull(readOffsets(List.of(partition), kind).get(partition));
+  }
+
+  /** Returns, by topic, the settings that the topic or its broker sets. */
+  public Map<String, SortedMap<String, String>> readSettings(Collection<String> topics)
+      throws IOException {
+    Map<String, SortedMap<String, String>> settingsByTopic = new HashMap<>();
+    if (topics.isEmpty()) {
+      return settingsByTopic;
+    }
+    DescribeConfigsRequestData request = new DescribeConfigsRequestData();
+    for (String topic : topics) {
+      request
+          .resources()
+          .add(
+              new DescribeConfigsResource()
+                  .setResourceType(ConfigResource.Type.TOPIC.id())
+                  .setResourceName(topic)
+                  .setConfigurationKeys(null));
+    }
+    Node broker = getLayout().getLeaderBroker(new PartitionId(topics.iterator().next(), 0));
+    DescribeConfigsResponse response =
+        sendRequest(
+            broker, new DescribeConfigsRequest.Builder(request), DescribeConfigsResponse.class);
+    for (DescribeConfigsResult result : response.data().results()) {
+      requireSuccess(result.errorCode(), "read the settings of topic", result.resourceName());
+      SortedMap<String, String> settings = new TreeMap<>();
+      for (DescribeConfigsResourceResult setting : result.configs()) {
+        if (setting.value() != null
+            && setting.configSource() != DescribeConfigsResponse.ConfigSource.DEFAULT_CONFIG.id()) {
+          settings.put(setting.name(), setting.value());
+        }
+      }
+      settingsByTopic.put(result.resourceName(), settings);
+    }
+    return settingsByTopic;
+  }
+
+  @Override
+  public void close() {
+    connections.close();
+  }
+
+  <T extends AbstractResponse> T sendRequest(
+      Node broker, AbstractRequest.Builder<?> request, Class<T> responseType) throws IOException {
+    return connections.sendToAny(List.of(new Call(broker, request)), responseType, REQUEST_TIMEOUT);
+  }
+
+  static List<Call> createCalls(Collection<Node> brokers, AbstractRequest.Builder<?> request) {
+    return brokers.stream().map(broker -> new Call(broker, request)).toList();
+  }
+
+  /** Negative ids keep these connections apart from those to known brokers. */
+  private List<Node> listBootstrapNodes() {
+    List<Node> nodes = new ArrayList<>();
+    config
+        .bootstrapServers()
+        .forEach(address -> nodes.add(new Node(-1 - nodes.size(), address.host(), address.port())));
+    return nodes;
+  }
+}

@@ -1,0 +1,190 @@
+package io.crosscut.kafka.broker;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.kafka.broker.BrokerConnections.Call;
+import io.crosscut.kafka.cut.LogPrefix;
+import io.crosscut.kafka.cut.PartitionId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/**
+ * Fetches raw batches from the partitions' leaders, up to the high watermark. Each fetch names the
+ * leader epoch of the preceding batch, so the broker reports a log that was truncated since then
+ * (KIP-320). Not thread-safe.
+ */
+public final class LogReader {
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_PARTITION_BYTES = 1 << 20;
+
+  /** Shared by the concurrent fetches from all brokers. Each returns at least one batch. */
+  private static final int MAX_FETCH_BYTES = 16 << 20;
+
+  private final ClusterClient client;
+  private final BatchCache cache = new BatchCache();
+
+  public LogReader(ClusterClient client) {
+    this.client = client;
+  }
+
+  public void readAllBatches(List<LogScan> scans) throws IOException {
+    var _ = readBatches(scans, Long.MAX_VALUE);
+  }
+
+  /** Advances {@code scans} by about {@code maxBytes}, and returns whether all are finished. */
+  public boolean readBatches(List<LogScan> scans, long maxBytes) throws IOException {
+    long remainingBytes = maxBytes;
+    while (true) {
+      for (LogScan scan : scans) {
+        while (!scan.isFinished()) {
+          LogBatch batch = cache.findBatch(scan.getPartition(), scan.getPrefix().endOffset());
+          if (batch == null) {
+            break;
+          } else if (remainingBytes <= 0) {
+            return false;
+          }
+          scan.acceptBatch(batch);
+          remainingBytes -= batch.bytes().remaining();
+        }
+      }
+      List<LogScan> unfinished = scans.stream().filter(scan -> !scan.isFinished()).toList();
+      if (unfinished.isEmpty() || remainingBytes <= 0) {
+        return unfinished.isEmpty();
+      }
+      cache.evictOldest();
+      if (!fetchBatches(unfinished, MAX_FETCH_BYTES)) {
+        LogScan scan = unfinished.getFirst();
+        throw new IOException(
+            "the leader of %s returns no record at offset %d; it is new, or a quota throttles this client"
+                .formatted(scan.getPartition(), scan.getPrefix().endOffset()));
+      }
+    }
+  }
+
+  /** Throws {@link SourceDivergedException} unless each leader's log starts with its prefix. */
+  public void verifyPrefixes(Map<PartitionId, LogPrefix> prefixes) throws IOException {
+    List<LogScan> scans = new ArrayList<>();
+    prefixes.forEach(
+        (partition, prefix) ->
+            scans.add(
+                new LogScan(
+                    partition, prefix, prefix.endOffset(), LogScan.GapPolicy.SKIP, (_, _) -> {})));
+    cache.evictOldest();
+    var _ = fetchBatches(scans, 1);
+  }
+
+  /** Fills the cache, and returns whether any of {@code scans} can advance. */
+  private boolean fetchBatches(List<LogScan> scans, int maxBytes) throws IOException {
+    ClusterLayout layout = client.getLayout();
+    Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> queriesByBroker = new HashMap<>();
+    Map<Uuid, Map<Integer, LogScan>> scansByTopicId = new HashMap<>();
+    for (LogScan scan : scans) {
+      PartitionId partition = scan.getPartition();
+      Uuid topicId = layout.getTopic(partition.topic()).id();
+      scansByTopicId.computeIfAbsent(topicId, _ -> new HashMap<>()).put(partition.index(), scan);
+      queriesByBroker
+          .computeIfAbsent(layout.getLeaderBroker(partition), _ -> new LinkedHashMap<>())
+          .put(
+              new TopicPartition(partition.topic(), partition.index()),
+              new FetchRequest.PartitionData(
+                  topicId,
+                  scan.getPrefix().endOffset(),
+                  FetchRequest.INVALID_LOG_START_OFFSET,
+                  MAX_PARTITION_BYTES,
+                  Optional.of(layout.getLeader(partition).epoch()),
+                  Optional.of(scan.getPrefix().leaderEpoch())
+                      .filter(epoch -> epoch != LogPrefix.NO_EPOCH)));
+    }
+    List<Call> calls = new ArrayList<>();
+    queriesByBroker.forEach(
+        (broker, queries) ->
+            calls.add(
+                new Call(
+                    broker,
+                    FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 0, queries)
+                        .setMaxBytes(Math.max(1, maxBytes / queriesByBroker.size())))));
+    boolean canAdvance = false;
+    for (FetchResponse response :
+        client.getConnections().sendToAll(calls, FetchResponse.class, FETCH_TIMEOUT)) {
+      ClusterClient.requireSuccess(response.data().errorCode(), "fetch from", "a leader");
+      if (response.data().responses().isEmpty()) {
+        throw new IOException("a quota throttles the fetches of this client; raise it");
+      }
+      for (FetchableTopicResponse topic : response.data().responses()) {
+        Map<Integer, LogScan> topicScans = requireNonNull(scansByTopicId.get(topic.topicId()));
+        for (PartitionData answer : topic.partitions()) {
+          canAdvance |=
+              acceptAnswer(requireNonNull(topicScans.get(answer.partitionIndex())), answer);
+        }
+      }
+    }
+    return canAdvance;
+  }
+
+  private boolean acceptAnswer(LogScan scan, PartitionData answer) throws IOException {
+    PartitionId partition = scan.getPartition();
+    long fetchOffset = scan.getPrefix().endOffset();
+    if (answer.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+      long logStartOffset = client.readOffset(partition, ClusterClient.OffsetKind.LOG_START);
+      if (fetchOffset >= logStartOffset) {
+        throw createDivergence(scan);
+      }
+      scan.acceptLogStart(logStartOffset);
+      return true;
+    }
+    ClusterClient.requireSuccess(answer.errorCode(), "fetch", partition);
+    if (FetchResponse.isDivergingEpoch(answer)) {
+      throw createDivergence(scan);
+    }
+    List<LogBatch> batches;
+    try {
+      batches =
+          LogBatch.parseBatches(((MemoryRecords) FetchResponse.recordsOrFail(answer)).buffer());
+      batches.forEach(batch -> batch.header().ensureValid());
+    } catch (CorruptRecordException e) {
+      throw new SourceDamagedException(
+          "%s is damaged after offset %d: %s".formatted(partition, fetchOffset, e.getMessage()));
+    }
+    if (batches.stream().anyMatch(batch -> batch.header().magic() < RecordBatch.MAGIC_VALUE_V2)) {
+      throw new IOException(partition + " has records in a format that precedes Kafka 0.11");
+    }
+    cache.addBatches(partition, fetchOffset, batches);
+    return !batches.isEmpty();
+  }
+
+  private IOException createDivergence(LogScan scan) throws IOException {
+    LogPrefix prefix = scan.getPrefix();
+    ClusterLayout.Leader leader = client.getLayout().getLeader(scan.getPartition());
+    if (leader.epoch() < prefix.leaderEpoch() && leader.replicaCount() > 1) {
+      // A replaced leader that is cut off from the controller lacks records, but has lost none.
+      return new IOException(
+          ("the leader of %s has epoch %d, but the backup has records of epoch %d; it is cut off"
+                  + " from its cluster, or the whole cluster has old disks and needs 'crosscut"
+                  + " reseed'")
+              .formatted(scan.getPartition(), leader.epoch(), prefix.leaderEpoch()));
+    }
+    return new SourceDivergedException(
+        "%s has lost replicated records below offset %d, through an unclean election or an old disk"
+            .formatted(scan.getPartition(), prefix.endOffset()));
+  }
+}

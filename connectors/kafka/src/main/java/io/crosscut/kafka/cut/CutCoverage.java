@@ -1,0 +1,78 @@
+package io.crosscut.kafka.cut;
+
+import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.kafka.cut.CutState.Partition;
+import io.crosscut.kafkaclient.KafkaDependencies;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Decides from a marker alone whether its cut has what a dependency names. */
+public final class CutCoverage {
+  private final Map<Long, Partition> partitionsByStreamId = new HashMap<>();
+
+  public CutCoverage(CutState state) {
+    for (Partition partition : state.partitions()) {
+      partitionsByStreamId.put(computeStreamId(state.clusterId(), partition.id()), partition);
+    }
+  }
+
+  public static long computeStreamId(String clusterId, PartitionId partition) {
+    return KafkaDependencies.computeStreamId(clusterId, partition.topic(), partition.index());
+  }
+
+  public static boolean namesGroupOffset(ExternalDependency dependency) {
+    return dependency instanceof PositionDependency position
+        && position.history() > KafkaDependencies.COMMITTED_HISTORY;
+  }
+
+  /**
+   * Returns the offset that the partition's prefix must reach; {@link Long#MAX_VALUE} for an item
+   * that is not an offset.
+   */
+  public static long getRequiredEndOffset(ExternalDependency dependency) {
+    return switch (dependency) {
+      case PositionDependency position -> position.position();
+      case ItemDependency item ->
+          item.itemId().matches("\\d{1,18}") ? Long.parseLong(item.itemId()) + 1 : Long.MAX_VALUE;
+    };
+  }
+
+  /** Returns the transactions of {@code prefix} whose outcome {@code dependency} still needs. */
+  public static List<OpenTransaction> listRequiredTransactions(
+      ExternalDependency dependency, LogPrefix prefix) {
+    long endOffset = getRequiredEndOffset(dependency);
+    return prefix.listUndecided().stream()
+        .filter(
+            open ->
+                dependency instanceof PositionDependency position
+                    ? position.history() == KafkaDependencies.COMMITTED_HISTORY
+                        && open.firstOffset() < endOffset
+                    : open.firstOffset() == endOffset - 1)
+        .toList();
+  }
+
+  public boolean coversDependency(ExternalDependency dependency) {
+    Partition partition = partitionsByStreamId.get(dependency.streamId());
+    if (partition == null) {
+      return false;
+    }
+    if (dependency instanceof PositionDependency position && namesGroupOffset(position)) {
+      return partition.offsetsByGroup().entrySet().stream()
+          .anyMatch(
+              group ->
+                  group.getValue().offset() >= position.position()
+                      && KafkaDependencies.computeGroupHistory(group.getKey())
+                          == position.history());
+    }
+    return coversRecords(dependency, partition.prefix());
+  }
+
+  /** Returns whether {@code prefix} has the records and commits that {@code dependency} names. */
+  public static boolean coversRecords(ExternalDependency dependency, LogPrefix prefix) {
+    return prefix.endOffset() >= getRequiredEndOffset(dependency)
+        && listRequiredTransactions(dependency, prefix).isEmpty();
+  }
+}

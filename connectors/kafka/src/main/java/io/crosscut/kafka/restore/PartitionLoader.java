@@ -1,0 +1,183 @@
+package io.crosscut.kafka.restore;
+
+import io.crosscut.kafka.broker.ClientSettings;
+import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.PartitionId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.Record;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the committed records of one partition as non-transactional ones, each at its original
+ * offset or, without {@code preservesOffsets}, at the next free one.
+ */
+final class PartitionLoader {
+  /** The uncompressed size at which a batch is sent. */
+  private static final int BATCH_BYTES = 512 << 10;
+
+  private static final int FILLER_RECORD_COUNT = 1_000_000;
+
+  /** Bounds the disk space that filler takes before it is deleted. */
+  private static final int FILLER_BATCHES_PER_DELETION = 100;
+
+  /**
+   * A longer run of unused offsets before the first record is deleted too, because filler is much
+   * faster than {@link PartitionAppender#skipOffsets}.
+   */
+  private static final long MAX_LEADING_GAP = 100_000;
+
+  private final CutState.Partition partition;
+  private final boolean preservesOffsets;
+  private final PartitionAppender appender;
+  private final Admin admin;
+  private final Map<String, Long> offsetsByGroup = new HashMap<>();
+  private final Deque<Map.Entry<String, CutState.GroupOffset>> unmappedGroups = new ArrayDeque<>();
+  private @Nullable MemoryRecordsBuilder batch;
+  private int batchBytes;
+  private boolean isStarted;
+  private long logStartOffset;
+
+  PartitionLoader(
+      CutState.Partition partition,
+      boolean preservesOffsets,
+      PartitionAppender appender,
+      Admin admin) {
+    this.partition = partition;
+    this.preservesOffsets = preservesOffsets;
+    this.appender = appender;
+    this.admin = admin;
+    partition.offsetsByGroup().entrySet().stream()
+        .sorted(Comparator.comparingLong(group -> group.getValue().offset()))
+        .forEach(unmappedGroups::add);
+  }
+
+  /** Returns each group's offset in the restored partition. */
+  Map<String, Long> loadPartition(StagedCut cut, int streamIndex) throws IOException {
+    cut.scanCommittedBatches(
+        streamIndex,
+        stored ->
+            stored.visitRecords(record -> addRecord(record, stored.header().compressionType())));
+    if (preservesOffsets) {
+      // New records must not get an offset that a row or a group already names.
+      moveToOffset(partition.prefix().endOffset());
+    }
+    sendBatch();
+    mapGroupsThrough(Long.MAX_VALUE);
+    appender.verifyEndOffset();
+    return offsetsByGroup;
+  }
+
+  private void addRecord(Record record, CompressionType compression) throws IOException {
+    if (record.offset() < partition.startOffset()) {
+      return;
+    }
+    if (preservesOffsets) {
+      moveToOffset(record.offset());
+    }
+    mapGroupsThrough(record.offset());
+    if (batch != null
+        && (batchBytes + record.sizeInBytes() > BATCH_BYTES
+            || batch.compression().type() != compression)) {
+      sendBatch();
+    }
+    if (batch == null) {
+      batch = createBuilder(compression);
+    }
+    batch.append(record.timestamp(), record.key(), record.value(), record.headers());
+    batchBytes += record.sizeInBytes();
+  }
+
+  /** Gives the groups at or before {@code sourceOffset} the record that is written next. */
+  private void mapGroupsThrough(long sourceOffset) {
+    while (!unmappedGroups.isEmpty()
+        && unmappedGroups.getFirst().getValue().offset() <= sourceOffset) {
+      Map.Entry<String, CutState.GroupOffset> group = unmappedGroups.removeFirst();
+      offsetsByGroup.put(
+          group.getKey(),
+          preservesOffsets
+              ? Math.clamp(group.getValue().offset(), logStartOffset, getNextOffset())
+              : getNextOffset());
+    }
+  }
+
+  private void moveToOffset(long offset) throws IOException {
+    if (!isStarted) {
+      isStarted = true;
+      logStartOffset =
+          offset - partition.startOffset() > MAX_LEADING_GAP ? offset : partition.startOffset();
+      advanceLogStart();
+    }
+    if (offset > getNextOffset()) {
+      sendBatch();
+      appender.skipOffsets(offset);
+    }
+  }
+
+  /** A log cannot be created at an offset, so empty records are written and deleted. */
+  private void advanceLogStart() throws IOException {
+    MemoryRecords fullBatch = null;
+    for (long batchCount = 1; appender.getEndOffset() < logStartOffset; batchCount++) {
+      int count = (int) Math.min(FILLER_RECORD_COUNT, logStartOffset - appender.getEndOffset());
+      if (fullBatch == null || count < FILLER_RECORD_COUNT) {
+        fullBatch = createFiller(count);
+      }
+      appender.appendBatch(fullBatch, count);
+      if (appender.getEndOffset() == logStartOffset
+          || batchCount % FILLER_BATCHES_PER_DELETION == 0) {
+        PartitionId id = partition.id();
+        var _ =
+            ClientSettings.awaitResult(
+                "delete the filler of " + id,
+                admin
+                    .deleteRecords(
+                        Map.of(
+                            new TopicPartition(id.topic(), id.index()),
+                            RecordsToDelete.beforeOffset(appender.getEndOffset())))
+                    .all());
+      }
+    }
+  }
+
+  private void sendBatch() throws IOException {
+    if (batch != null) {
+      appender.appendBatch(batch.build(), batch.numRecords());
+      batch = null;
+      batchBytes = 0;
+    }
+  }
+
+  private long getNextOffset() {
+    return appender.getEndOffset() + (batch == null ? 0 : batch.numRecords());
+  }
+
+  /** The time 0 makes the broker start a new segment for the first real record. */
+  private static MemoryRecords createFiller(int recordCount) {
+    MemoryRecordsBuilder filler = createBuilder(CompressionType.ZSTD);
+    for (int index = 0; index < recordCount; index++) {
+      filler.append(0, (byte[]) null, null);
+    }
+    return filler.build();
+  }
+
+  private static MemoryRecordsBuilder createBuilder(CompressionType compression) {
+    return MemoryRecords.builder(
+        ByteBuffer.allocate(4096),
+        Compression.of(compression).build(),
+        TimestampType.CREATE_TIME,
+        0);
+  }
+}

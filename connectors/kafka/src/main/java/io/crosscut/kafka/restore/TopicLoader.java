@@ -1,0 +1,98 @@
+package io.crosscut.kafka.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.kafka.KafkaConfig;
+import io.crosscut.kafka.broker.ClientSettings;
+import io.crosscut.kafka.cut.CutState;
+import io.crosscut.platform.Futures;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+
+/** Creates one topic with its records, and then gives it its settings and its groups' offsets. */
+record TopicLoader(KafkaConfig destination, Admin admin, StagedCut cut) {
+  private static final int MAX_CONCURRENT_PARTITIONS = 16;
+
+  /** Returns the id of the new topic. */
+  Uuid loadTopic(RestoredTopic topic) throws IOException {
+    Uuid topicId =
+        ClientSettings.awaitResult(
+            "create topic " + topic.name(),
+            admin
+                .createTopics(List.of(topic.toNewTopic(RestoredTopic.LOAD_SETTINGS)))
+                .topicId(topic.name()));
+    Map<String, Map<TopicPartition, OffsetAndMetadata>> offsetsByGroup =
+        loadPartitions(topic.name(), topicId);
+    var _ =
+        ClientSettings.awaitResult(
+            "change the settings of topic " + topic.name(),
+            admin
+                .incrementalAlterConfigs(
+                    Map.of(
+                        new ConfigResource(ConfigResource.Type.TOPIC, topic.name()),
+                        topic.listFinalChanges()))
+                .all());
+    for (Map.Entry<String, Map<TopicPartition, OffsetAndMetadata>> group :
+        offsetsByGroup.entrySet()) {
+      var _ =
+          ClientSettings.awaitResult(
+              "set the offsets of group " + group.getKey(),
+              admin.alterConsumerGroupOffsets(group.getKey(), group.getValue()).all());
+    }
+    return topicId;
+  }
+
+  private Map<String, Map<TopicPartition, OffsetAndMetadata>> loadPartitions(
+      String topic, Uuid topicId) throws IOException {
+    List<CutState.Partition> partitions = cut.getState().partitions();
+    Map<String, Map<TopicPartition, OffsetAndMetadata>> offsetsByGroup = new TreeMap<>();
+    try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_PARTITIONS)) {
+      try {
+        Map<Integer, Future<Map<String, Long>>> loadsByStream = new TreeMap<>();
+        IntStream.range(0, partitions.size())
+            .filter(index -> partitions.get(index).id().topic().equals(topic))
+            .forEach(
+                index ->
+                    loadsByStream.put(index, executor.submit(() -> loadPartition(index, topicId))));
+        for (Map.Entry<Integer, Future<Map<String, Long>>> load : loadsByStream.entrySet()) {
+          CutState.Partition partition = partitions.get(load.getKey());
+          Futures.awaitResult(load.getValue())
+              .forEach(
+                  (group, offset) ->
+                      offsetsByGroup
+                          .computeIfAbsent(group, _ -> new HashMap<>())
+                          .put(
+                              new TopicPartition(topic, partition.id().index()),
+                              new OffsetAndMetadata(
+                                  offset,
+                                  requireNonNull(partition.offsetsByGroup().get(group))
+                                      .metadata())));
+        }
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+    return offsetsByGroup;
+  }
+
+  private Map<String, Long> loadPartition(int streamIndex, Uuid topicId) throws IOException {
+    CutState.Partition partition = cut.getState().partitions().get(streamIndex);
+    try (PartitionAppender appender = new PartitionAppender(destination, partition.id(), topicId)) {
+      return new PartitionLoader(
+              partition, destination.getRestoreOptions().preservesOffsets(), appender, admin)
+          .loadPartition(cut, streamIndex);
+    }
+  }
+}

@@ -1,0 +1,317 @@
+package io.crosscut.kafka.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.kafka.broker.ClusterClient.OffsetKind;
+import io.crosscut.kafka.cut.CutCoverage;
+import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.LogPrefix;
+import io.crosscut.kafka.cut.OpenTransaction;
+import io.crosscut.kafka.cut.PartitionId;
+import io.crosscut.kafka.source.PrefixSet.LoggedTransaction;
+import io.crosscut.kafkaclient.KafkaDependencies;
+import io.crosscut.platform.Futures;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+
+/** Derives one cut from another and the logs: the next proposal, or an extension (rules 25, 26). */
+final class CutBuilder {
+  /** A cut that is further behind does not read its records here, which could take minutes. */
+  private static final long MAX_SCANNED_OFFSETS = 100_000;
+
+  /** Covers the handover between two coordinators, during which neither lists a transaction. */
+  private static final Duration UNKNOWN_TRANSACTION_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
+
+  private final KafkaSession session;
+  private final CutState base;
+  private final PrefixSet prefixes;
+  private final GroupOffsets groupOffsets;
+  private final Map<PartitionId, Long> appliedOffsets = new HashMap<>();
+
+  CutBuilder(KafkaSession session, CutState base) {
+    this.session = session;
+    this.base = base;
+    prefixes = new PrefixSet(session, base);
+    groupOffsets = new GroupOffsets(session.getReader(), base);
+  }
+
+  /** Returns the state of a snapshot. The base is empty. */
+  CutState buildSnapshot() throws IOException {
+    raiseToHighWatermarks();
+    prefixes.getPrefixes().forEach((log, prefix) -> appliedOffsets.put(log, prefix.endOffset()));
+    return buildState(/* advancesLogStarts= */ false);
+  }
+
+  /**
+   * Returns the cut that follows the base. Of the non-transactional offset commits, it has those
+   * that existed when the base was closed. The other sources propose this cut after that, so they
+   * have every effect that preceded those commits.
+   */
+  CutState buildProposal() throws IOException {
+    base.indexPrefixes().forEach((log, prefix) -> appliedOffsets.put(log, prefix.endOffset()));
+    raiseToHighWatermarks();
+    return buildState(/* advancesLogStarts= */ true);
+  }
+
+  /** Returns the base with {@code required}, and adds to {@code missing} what does not exist. */
+  CutState buildExtension(List<ExternalDependency> required, List<ExternalDependency> missing)
+      throws IOException {
+    for (int index = 0; index < base.offsetsLogs().size(); index++) {
+      appliedOffsets.put(
+          new PartitionId(PartitionId.OFFSETS_TOPIC, index),
+          base.offsetsLogs().get(index).appliedOffset());
+    }
+    Map<PartitionId, Long> highWatermarks = prefixes.readHighWatermarks();
+    Map<Long, PartitionId> partitionsByStreamId = new HashMap<>();
+    highWatermarks
+        .keySet()
+        .forEach(
+            id -> partitionsByStreamId.put(CutCoverage.computeStreamId(base.clusterId(), id), id));
+    Map<ExternalDependency, PartitionId> onRecords = new HashMap<>();
+    Set<ExternalDependency> onGroupOffsets = new HashSet<>();
+    for (ExternalDependency dependency : required) {
+      PartitionId partition = partitionsByStreamId.get(dependency.streamId());
+      if (CutCoverage.namesGroupOffset(dependency)) {
+        onGroupOffsets.add(dependency);
+      } else if (partition == null
+          || CutCoverage.getRequiredEndOffset(dependency)
+              > highWatermarks.getOrDefault(partition, 0L)) {
+        missing.add(dependency);
+      } else {
+        onRecords.put(dependency, partition);
+      }
+    }
+    missing.addAll(includeRecords(onRecords));
+    includeGroupOffsets(onGroupOffsets, highWatermarks);
+    return buildState(/* advancesLogStarts= */ false);
+  }
+
+  private void raiseToHighWatermarks() throws IOException {
+    Map<PartitionId, Long> highWatermarks = prefixes.readHighWatermarks();
+    long backlog =
+        highWatermarks.values().stream().mapToLong(Long::longValue).sum() - base.sumEndOffsets();
+    if (backlog > MAX_SCANNED_OFFSETS) {
+      prefixes.skipToStableOffsets();
+      highWatermarks = prefixes.readHighWatermarks();
+    }
+    prefixes.raisePrefixes(highWatermarks);
+    Set<LoggedTransaction> open = new HashSet<>();
+    prefixes
+        .getPrefixes()
+        .forEach(
+            (partition, prefix) ->
+                prefix
+                    .listUndecided()
+                    .forEach(each -> open.add(new LoggedTransaction(partition, each))));
+    var _ = prefixes.includeCommitted(open);
+  }
+
+  /** Returns those of {@code dependencies} that name a transaction without an outcome. */
+  private List<ExternalDependency> includeRecords(Map<ExternalDependency, PartitionId> dependencies)
+      throws IOException {
+    Map<PartitionId, Long> endOffsets = new HashMap<>();
+    dependencies.forEach(
+        (dependency, partition) ->
+            endOffsets.merge(partition, CutCoverage.getRequiredEndOffset(dependency), Math::max));
+    prefixes.raisePrefixes(endOffsets);
+    Map<PartitionId, LogPrefix> raised = prefixes.getPrefixes();
+    Map<LoggedTransaction, List<ExternalDependency>> dependents = new HashMap<>();
+    dependencies.forEach(
+        (dependency, partition) -> {
+          for (OpenTransaction open :
+              CutCoverage.listRequiredTransactions(
+                  dependency, requireNonNull(raised.get(partition)))) {
+            dependents
+                .computeIfAbsent(new LoggedTransaction(partition, open), _ -> new ArrayList<>())
+                .add(dependency);
+          }
+        });
+    dependents.keySet().retainAll(decideTransactions(dependents.keySet()));
+    return dependents.values().stream().flatMap(List::stream).distinct().toList();
+  }
+
+  /** Returns those of {@code transactions} that have no outcome. */
+  private Set<LoggedTransaction> decideTransactions(Set<LoggedTransaction> transactions)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    Set<LoggedTransaction> undecided = new HashSet<>();
+    Set<LoggedTransaction> unknown = transactions;
+    while (true) {
+      PrefixSet.Undecided result = prefixes.includeCommitted(unknown);
+      undecided.addAll(result.ongoing());
+      unknown = result.unknown();
+      if (unknown.isEmpty()
+          || System.nanoTime() - startNanos > UNKNOWN_TRANSACTION_TIMEOUT.toNanos()) {
+        undecided.addAll(unknown);
+        return undecided;
+      }
+      Futures.sleepFor(RETRY_INTERVAL);
+    }
+  }
+
+  /**
+   * Includes exactly the commits that {@code dependencies} name. The log's earlier commits are of
+   * other consumers, whose effects the cut may lack. A commit that is not found was replaced by a
+   * lower offset, so it is not missing.
+   */
+  private void includeGroupOffsets(
+      Set<ExternalDependency> dependencies, Map<PartitionId, Long> highWatermarks)
+      throws IOException {
+    if (dependencies.isEmpty()) {
+      return;
+    }
+    Set<ExternalDependency> unseen = new HashSet<>(dependencies);
+    Map<PartitionId, Long> startOffsets = listReplayStarts(/* includesUndecided= */ true);
+    Map<PartitionId, Long> transactionEnds = new HashMap<>();
+    Set<Long> producerIds = new HashSet<>();
+    groupOffsets.scanAllCommits(
+        startOffsets,
+        highWatermarks,
+        (log, commit, batch) -> {
+          if (commit.value() == null
+              || !unseen.remove(nameCommit(commit, commit.value().offset()))) {
+            return;
+          }
+          if (batch.hasTransactionalData()) {
+            transactionEnds.merge(log, commit.logOffset() + 1, Math::max);
+            producerIds.add(batch.header().producerId());
+          } else {
+            var _ = groupOffsets.applyCommit(commit);
+          }
+        });
+    prefixes.raisePrefixes(transactionEnds);
+    Set<LoggedTransaction> transactions = new HashSet<>();
+    for (PartitionId log : transactionEnds.keySet()) {
+      requireNonNull(prefixes.getPrefixes().get(log)).listUndecided().stream()
+          .filter(open -> producerIds.contains(open.producerId()))
+          .forEach(open -> transactions.add(new LoggedTransaction(log, open)));
+    }
+    var _ = decideTransactions(transactions);
+  }
+
+  private PositionDependency nameCommit(OffsetCommit commit, long offset) {
+    return new PositionDependency(
+        CutCoverage.computeStreamId(base.clusterId(), commit.partition()),
+        KafkaDependencies.computeGroupHistory(commit.group()),
+        Math.max(0, offset));
+  }
+
+  /** Applies the cut's offset commits, and includes the records that a transaction has consumed. */
+  private void replayGroupOffsets() throws IOException {
+    while (true) {
+      Map<PartitionId, LogPrefix> ends = prefixes.getPrefixes();
+      Map<ExternalDependency, PartitionId> consumed = new HashMap<>();
+      groupOffsets.scanCommits(
+          listReplayStarts(/* includesUndecided= */ false),
+          ends,
+          (log, commit, isTransactional) -> {
+            LogPrefix prefix = ends.get(commit.partition());
+            if (prefix != null
+                && (isTransactional || commit.logOffset() < appliedOffsets.getOrDefault(log, 0L))
+                && groupOffsets.applyCommit(commit)
+                && isTransactional
+                && commit.value() != null
+                && commit.value().offset() > 0) {
+              PositionDependency dependency =
+                  new PositionDependency(
+                      CutCoverage.computeStreamId(base.clusterId(), commit.partition()),
+                      KafkaDependencies.COMMITTED_HISTORY,
+                      commit.value().offset());
+              if (!CutCoverage.coversRecords(dependency, prefix)) {
+                consumed.put(dependency, commit.partition());
+              }
+            }
+          });
+      if (consumed.isEmpty()) {
+        return;
+      }
+      // A client can commit any offset, also one that does not exist.
+      Map<PartitionId, Long> highWatermarks = prefixes.readHighWatermarks();
+      consumed
+          .entrySet()
+          .removeIf(
+              entry ->
+                  CutCoverage.getRequiredEndOffset(entry.getKey())
+                      > highWatermarks.getOrDefault(entry.getValue(), 0L));
+      var _ = includeRecords(consumed);
+      if (ends.equals(prefixes.getPrefixes())) {
+        return;
+      }
+    }
+  }
+
+  /** Returns, for each offsets log, the lowest offset of a commit that the base may lack. */
+  private Map<PartitionId, Long> listReplayStarts(boolean includesUndecided) {
+    Map<PartitionId, Long> startOffsets = new HashMap<>();
+    Map<PartitionId, LogPrefix> current = prefixes.getPrefixes();
+    boolean hasNewTopic =
+        current.keySet().stream()
+            .anyMatch(id -> !id.isOffsetsLog() && !base.topics().containsKey(id.topic()));
+    current.forEach(
+        (log, prefix) -> {
+          if (!log.isOffsetsLog()) {
+            return;
+          }
+          long startOffset = 0;
+          if (!hasNewTopic && log.index() < base.offsetsLogs().size()) {
+            CutState.OffsetsLog before = base.offsetsLogs().get(log.index());
+            startOffset = before.appliedOffset();
+            for (OpenTransaction open : before.prefix().listUndecided()) {
+              if (includesUndecided || !prefix.openTransactions().contains(open)) {
+                startOffset = Math.min(startOffset, open.firstOffset());
+              }
+            }
+          }
+          startOffsets.put(log, startOffset);
+        });
+    return startOffsets;
+  }
+
+  private CutState buildState(boolean advancesLogStarts) throws IOException {
+    replayGroupOffsets();
+    Map<PartitionId, LogPrefix> ends = prefixes.getPrefixes();
+    List<PartitionId> ids = ends.keySet().stream().filter(id -> !id.isOffsetsLog()).toList();
+    int knownCount = base.partitions().size();
+    Map<PartitionId, Long> logStarts =
+        session
+            .getClient()
+            .readOffsets(
+                ids.subList(advancesLogStarts ? 0 : knownCount, ids.size()), OffsetKind.LOG_START);
+    List<CutState.Partition> partitions = new ArrayList<>();
+    for (PartitionId id : ids) {
+      LogPrefix prefix = requireNonNull(ends.get(id));
+      long logStart = Math.min(logStarts.getOrDefault(id, 0L), prefix.endOffset());
+      long startOffset = logStart;
+      if (partitions.size() < knownCount) {
+        CutState.Partition before = base.partitions().get(partitions.size());
+        startOffset = advancesLogStarts ? before.nextStartOffset() : before.startOffset();
+        logStart = Math.max(logStart, before.nextStartOffset());
+      }
+      partitions.add(
+          new CutState.Partition(id, prefix, startOffset, logStart, groupOffsets.getOffsets(id)));
+    }
+    List<CutState.OffsetsLog> offsetsLogs = new ArrayList<>();
+    ends.forEach(
+        (log, prefix) -> {
+          if (log.isOffsetsLog()) {
+            offsetsLogs.add(new CutState.OffsetsLog(prefix, appliedOffsets.getOrDefault(log, 0L)));
+          }
+        });
+    SortedMap<String, CutState.Topic> topics = session.describeTopics();
+    if (!advancesLogStarts) {
+      topics.putAll(base.topics());
+    }
+    return new CutState(base.clusterId(), topics, partitions, offsetsLogs);
+  }
+}

@@ -1,0 +1,121 @@
+package io.crosscut.kafka.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.kafka.KafkaConfig;
+import io.crosscut.kafka.broker.ClusterClient;
+import io.crosscut.kafka.broker.ClusterLayout;
+import io.crosscut.kafka.broker.LogReader;
+import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.PartitionId;
+import io.crosscut.platform.Futures;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** A source's connections to its cluster, with what it caches from them. Not thread-safe. */
+final class KafkaSession implements Closeable {
+  private static final Duration SETTINGS_MAX_AGE = Duration.ofSeconds(1);
+
+  /** Lets a broker that has not yet applied a topic's creation catch up with the controller. */
+  private static final Duration METADATA_DELAY = Duration.ofSeconds(1);
+
+  private final Supplier<KafkaConfig> config;
+  private final ClusterClient client;
+  private final LogReader reader;
+  private Map<String, SortedMap<String, String>> settingsByTopic = Map.of();
+  private long settingsReadAtNanos;
+
+  KafkaSession(Supplier<KafkaConfig> config) throws IOException {
+    this.config = config;
+    client = new ClusterClient(config.get());
+    reader = new LogReader(client);
+    try {
+      var _ = refreshLayout();
+    } catch (IOException | RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  ClusterClient getClient() {
+    return client;
+  }
+
+  LogReader getReader() {
+    return reader;
+  }
+
+  ClusterLayout refreshLayout() throws IOException {
+    Set<String> topics = config.get().listBackedUpTopics();
+    topics.add(PartitionId.OFFSETS_TOPIC);
+    return client.refreshLayout(topics);
+  }
+
+  /** Fails unless the cluster and its topics are still those of {@code state} (rule 17). */
+  void requireSameTopics(CutState state) throws IOException {
+    Set<String> configuredTopics = config.get().listBackedUpTopics();
+    for (String topic : state.topics().keySet()) {
+      if (!configuredTopics.contains(topic)) {
+        throw new SourceTrimmedException("topic " + topic + " was removed from the key topics");
+      }
+    }
+    if (findReplacement(state, client.getLayout()).isPresent()) {
+      Futures.sleepFor(METADATA_DELAY);
+      Optional<String> replacement = findReplacement(state, refreshLayout());
+      if (replacement.isPresent()) {
+        throw new SourceDivergedException(replacement.get());
+      }
+    }
+  }
+
+  SortedMap<String, CutState.Topic> describeTopics() throws IOException {
+    SortedMap<String, ClusterLayout.Topic> layouts = new TreeMap<>(client.getLayout().topics());
+    layouts.remove(PartitionId.OFFSETS_TOPIC);
+    if (!settingsByTopic.keySet().containsAll(layouts.keySet())
+        || System.nanoTime() - settingsReadAtNanos > SETTINGS_MAX_AGE.toNanos()) {
+      settingsByTopic = client.readSettings(layouts.keySet());
+      settingsReadAtNanos = System.nanoTime();
+    }
+    SortedMap<String, CutState.Topic> topics = new TreeMap<>();
+    layouts.forEach(
+        (name, layout) ->
+            topics.put(
+                name,
+                new CutState.Topic(
+                    layout.getUuid(),
+                    layout.leaders().firstEntry().getValue().replicaCount(),
+                    requireNonNull(settingsByTopic.get(name)))));
+    return topics;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static Optional<String> findReplacement(CutState state, ClusterLayout layout) {
+    if (!layout.clusterId().equals(state.clusterId())) {
+      return Optional.of(
+          "the brokers belong to cluster %s, but the backup is of cluster %s"
+              .formatted(layout.clusterId(), state.clusterId()));
+    }
+    for (Map.Entry<String, CutState.Topic> topic : state.topics().entrySet()) {
+      ClusterLayout.Topic current = layout.topics().get(topic.getKey());
+      if (current == null || !current.getUuid().equals(topic.getValue().id())) {
+        return Optional.of(
+            "topic %s was deleted%s"
+                .formatted(topic.getKey(), current == null ? "" : " and created again"));
+      }
+    }
+    return Optional.empty();
+  }
+}

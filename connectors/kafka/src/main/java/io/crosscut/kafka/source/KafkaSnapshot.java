@@ -1,0 +1,165 @@
+package io.crosscut.kafka.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.kafka.KafkaConfig;
+import io.crosscut.kafka.broker.LogBatch;
+import io.crosscut.kafka.broker.LogScan;
+import io.crosscut.kafka.cut.CutCodec;
+import io.crosscut.kafka.cut.CutRecords;
+import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.LogPrefix;
+import io.crosscut.kafka.cut.PartitionId;
+import io.crosscut.platform.Futures;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.kafka.common.config.TopicConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads each partition from its start to a marker, over its own connections.
+ *
+ * <p>Kafka cannot pin a log, so the snapshot skips what retention and compaction remove meanwhile.
+ * No cut is saved before the snapshot ends. By then the deltas have trimmed the expired records,
+ * and have the newer record of each compacted key.
+ */
+final class KafkaSnapshot implements SourceSnapshot {
+  /** A failed snapshot starts again from its first record, so it waits for a new leader. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final long ESTIMATED_RECORD_BYTES = 200;
+
+  private final Supplier<KafkaConfig> config;
+  private final CutState state;
+  private final Marker marker;
+  private final CutRecords records = new CutRecords();
+  private @Nullable KafkaSession session;
+  private int streamIndex = -1;
+  private long streamStartNanos;
+  private LogPrefix prefix = LogPrefix.createAt(0);
+  private boolean isStreamFinished = true;
+
+  KafkaSnapshot(Supplier<KafkaConfig> config, CutState state) throws IOException {
+    this.config = config;
+    this.state = state;
+    marker = CutCodec.encodeMarker(0, state, config.get().getStreamCount());
+  }
+
+  @Override
+  public Marker getMarker(long epoch) {
+    return new Marker(epoch, marker.positions());
+  }
+
+  /** Reading the real sizes would need a privilege on the cluster. */
+  @Override
+  public long getEstimatedBytes() {
+    return ESTIMATED_RECORD_BYTES
+        * state.partitions().stream()
+            .mapToLong(partition -> partition.prefix().endOffset() - partition.startOffset())
+            .sum();
+  }
+
+  @Override
+  public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
+    if (streamIndex < 0) {
+      records.writeState(sink, state);
+    }
+    if (isStreamFinished) {
+      streamIndex++;
+      if (streamIndex >= state.partitions().size()) {
+        return true;
+      }
+      prefix = LogPrefix.createAt(getPartition().startOffset());
+      streamStartNanos = System.nanoTime();
+      if (prefix.endOffset() > 0) {
+        records.writeTrim(sink, streamIndex, prefix.endOffset());
+      }
+    }
+    List<LogBatch> batches = new ArrayList<>();
+    isStreamFinished = fetchWithRetries(maxBytes, batches);
+    requireUnexpiredTombstones();
+    for (LogBatch batch : batches) {
+      records.writeBatch(sink, streamIndex, batch.header().lastOffset(), batch.bytes());
+    }
+    return false;
+  }
+
+  @Override
+  public void close() {
+    if (session != null) {
+      session.close();
+      session = null;
+    }
+  }
+
+  private boolean fetchWithRetries(int maxBytes, List<LogBatch> batches) throws IOException {
+    LogScan scan =
+        new LogScan(
+            getPartition().id(),
+            prefix,
+            getPartition().prefix().endOffset(),
+            LogScan.GapPolicy.SKIP,
+            (batch, _) -> batches.add(batch));
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        if (session == null) {
+          session = new KafkaSession(config);
+        }
+        session.requireSameTopics(state);
+        boolean isFinished = session.getReader().readBatches(List.of(scan), maxBytes);
+        prefix = scan.getPrefix();
+        return isFinished;
+      } catch (SourceDivergedException
+          | SourceTrimmedException
+          | SourceDamagedException
+          | InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        close();
+        if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+          throw e;
+        }
+        Futures.sleepFor(RETRY_INTERVAL);
+      }
+    }
+  }
+
+  /**
+   * Compaction removes a tombstone or an abort {@code delete.retention.ms} after the records that
+   * it cancels. A slower reader could have those records without it.
+   */
+  private void requireUnexpiredTombstones() throws IOException {
+    PartitionId partition = getPartition().id();
+    Map<String, String> settings = requireNonNull(state.topics().get(partition.topic())).settings();
+    long retentionMs =
+        Long.parseLong(
+            settings.getOrDefault(
+                TopicConfig.DELETE_RETENTION_MS_CONFIG,
+                Long.toString(Duration.ofDays(1).toMillis())));
+    if (settings
+            .getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")
+            .contains(TopicConfig.CLEANUP_POLICY_COMPACT)
+        && Duration.ofNanos(System.nanoTime() - streamStartNanos).toMillis() >= retentionMs) {
+      throw new IOException(
+          "seeding %s has taken longer than its delete.retention.ms of %d; raise that setting"
+              .formatted(partition, retentionMs));
+    }
+  }
+
+  private CutState.Partition getPartition() {
+    return state.partitions().get(streamIndex);
+  }
+}

@@ -1,0 +1,213 @@
+package io.crosscut.kafka.source;
+
+import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.DependencyCursor;
+import io.crosscut.connector.external.ServerInspection;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.kafka.KafkaConfig;
+import io.crosscut.kafka.broker.ClusterClient;
+import io.crosscut.kafka.broker.ClusterLayout;
+import io.crosscut.kafka.cut.CutCodec;
+import io.crosscut.kafka.cut.CutCoverage;
+import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.LogPrefix;
+import io.crosscut.kafka.cut.PartitionId;
+import io.crosscut.platform.codec.CorruptDataException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topics of one cluster. It only reads from the brokers, and keeps nothing that a marker lacks
+ * (rule 29).
+ */
+public final class KafkaSource implements Source, CutClosure, ServerInspection {
+  private final Supplier<KafkaConfig> config;
+  private final Map<PartitionId, Long> streamIds = new HashMap<>();
+  private @Nullable KafkaSession session;
+  private @Nullable Marker newestMarker;
+
+  public KafkaSource(Supplier<KafkaConfig> config) {
+    this.config = config;
+  }
+
+  @Override
+  public boolean isReady() throws IOException {
+    var _ = getSession();
+    return true;
+  }
+
+  @Override
+  public void reconnect() {
+    close();
+  }
+
+  /** Settings and group offsets are in no log that a cursor could replay from its start. */
+  @Override
+  public boolean needsSnapshot() {
+    return true;
+  }
+
+  @Override
+  public SourceSnapshot openSnapshot() throws IOException {
+    // The cached batches can be of a lost history.
+    close();
+    return new KafkaSnapshot(config, readCurrentState());
+  }
+
+  @Override
+  public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
+      throws IOException {
+    if (firstEpoch > lastEpoch) {
+      return List.of();
+    }
+    CutState state = new CutBuilder(getSession(), decodeStart(previous)).buildProposal();
+    Marker marker = CutCodec.encodeMarker(lastEpoch, state, config.get().getStreamCount());
+    newestMarker = marker;
+    return LongStream.rangeClosed(firstEpoch, lastEpoch)
+        .mapToObj(epoch -> new Marker(epoch, marker.positions()))
+        .toList();
+  }
+
+  /** Returns the newest proposal, or else the high watermarks. */
+  @Override
+  public Marker readTail() throws IOException {
+    if (newestMarker != null) {
+      return newestMarker;
+    }
+    ClusterLayout layout = getSession().refreshLayout();
+    List<PartitionId> ids =
+        layout.listPartitions().stream()
+            .filter(id -> !id.isOffsetsLog())
+            .limit(config.get().getStreamCount())
+            .toList();
+    List<CutState.Partition> partitions = new ArrayList<>();
+    getSession()
+        .getClient()
+        .readOffsets(ids, ClusterClient.OffsetKind.HIGH_WATERMARK)
+        .forEach(
+            (id, endOffset) ->
+                partitions.add(
+                    new CutState.Partition(
+                        id, LogPrefix.createAt(endOffset), 0, 0, new TreeMap<>())));
+    return CutCodec.encodeMarker(
+        0,
+        new CutState(layout.clusterId(), getSession().describeTopics(), partitions, List.of()),
+        config.get().getStreamCount());
+  }
+
+  @Override
+  public int comparePositions(Position left, Position right) {
+    return Long.compare(sumEndOffsets(left), sumEndOffsets(right));
+  }
+
+  @Override
+  public void verifyMarker(Marker marker) throws IOException {
+    CutState state = CutCodec.decodeMarker(marker);
+    var _ = getSession().refreshLayout();
+    getSession().requireSameTopics(state);
+    getSession().getReader().verifyPrefixes(state.indexPrefixes());
+  }
+
+  @Override
+  public SourceCursor openCursor(@Nullable Marker marker) throws IOException {
+    return new KafkaCursor(this, decodeStart(marker));
+  }
+
+  /** Each topic's own retention bounds the backlog, so production always wins (rule 13). */
+  @Override
+  public void retainFrom(Marker marker) {}
+
+  @Override
+  public Set<Long> listStreamIds() throws IOException {
+    ClusterLayout layout = getSession().getClient().getLayout();
+    return layout.listPartitions().stream()
+        .filter(partition -> !partition.isOffsetsLog())
+        .map(
+            partition ->
+                streamIds.computeIfAbsent(
+                    partition, _ -> CutCoverage.computeStreamId(layout.clusterId(), partition)))
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public DependencyCursor openDependencyCursor(Marker start, Marker end) throws IOException {
+    return new TokenCursor(this, CutCodec.decodeMarker(start), CutCodec.decodeMarker(end));
+  }
+
+  @Override
+  public MarkerExtension extendMarker(Marker proposed, List<ExternalDependency> required)
+      throws IOException {
+    CutState state = CutCodec.decodeMarker(proposed);
+    CutCoverage coverage = new CutCoverage(state);
+    List<ExternalDependency> uncovered =
+        required.stream().filter(dependency -> !coverage.coversDependency(dependency)).toList();
+    if (uncovered.isEmpty()) {
+      return new MarkerExtension(proposed, List.of());
+    }
+    List<ExternalDependency> missing = new ArrayList<>();
+    CutState extended = new CutBuilder(getSession(), state).buildExtension(uncovered, missing);
+    return new MarkerExtension(
+        CutCodec.encodeMarker(proposed.epoch(), extended, proposed.positions().size()), missing);
+  }
+
+  @Override
+  public List<Finding> inspectServer() throws IOException {
+    return KafkaInspection.inspectCluster(config.get());
+  }
+
+  @Override
+  public void close() {
+    if (session != null) {
+      session.close();
+      session = null;
+    }
+    streamIds.clear();
+    newestMarker = null;
+  }
+
+  /** Connects if necessary. */
+  KafkaSession getSession() throws IOException {
+    if (session == null) {
+      session = new KafkaSession(config);
+    }
+    return session;
+  }
+
+  private CutState readCurrentState() throws IOException {
+    String clusterId = getSession().getClient().getLayout().clusterId();
+    return new CutBuilder(getSession(), CutState.createEmpty(clusterId)).buildSnapshot();
+  }
+
+  private static CutState decodeStart(@Nullable Marker marker) throws IOException {
+    if (marker == null) {
+      throw new SourceTrimmedException("a Kafka source starts with a snapshot");
+    }
+    return CutCodec.decodeMarker(marker);
+  }
+
+  private static long sumEndOffsets(Position position) {
+    try {
+      return CutCodec.decodeState(position.bytes()).partitions().stream()
+          .mapToLong(partition -> partition.prefix().endOffset())
+          .sum();
+    } catch (CorruptDataException _) {
+      // A competing process can send any bytes, and they show no history.
+      return -1;
+    }
+  }
+}

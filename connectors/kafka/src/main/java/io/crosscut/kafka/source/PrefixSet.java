@@ -1,0 +1,257 @@
+package io.crosscut.kafka.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crosscut.kafka.broker.ClusterClient.OffsetKind;
+import io.crosscut.kafka.broker.LogBatch;
+import io.crosscut.kafka.broker.LogScan;
+import io.crosscut.kafka.broker.LogScan.BatchVisitor;
+import io.crosscut.kafka.broker.LogScan.GapPolicy;
+import io.crosscut.kafka.broker.TransactionCoordinators;
+import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.LogPrefix;
+import io.crosscut.kafka.cut.OpenTransaction;
+import io.crosscut.kafka.cut.PartitionId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * A prefix of every log, which grows so that each transaction is whole or absent.
+ *
+ * <p>Kafka writes a commit to each partition separately, after the producer's call has returned.
+ * Suppose that a transaction wrote to A and B, and that A's prefix has its commit. Its records in B
+ * were acknowledged before that commit, so B's prefix is raised to them, and lists the transaction
+ * as committed. It is not raised to B's own commit: that can follow newer records, whose
+ * dependencies would raise the cut without end.
+ */
+final class PrefixSet {
+  /** A transaction in one partition. */
+  record LoggedTransaction(PartitionId partition, OpenTransaction transaction) {}
+
+  /**
+   * Transactions with no outcome.
+   *
+   * @param ongoing those whose producers have not yet asked for one
+   * @param unknown those that no coordinator reports as ongoing, as during its failover
+   */
+  record Undecided(Set<LoggedTransaction> ongoing, Set<LoggedTransaction> unknown) {}
+
+  private final KafkaSession session;
+  private final CutState base;
+  private final Map<PartitionId, LogPrefix> prefixes;
+  private final Map<Long, Integer> committedEpochsByProducer = new HashMap<>();
+  private final Set<Long> incompleteProducerIds = new HashSet<>();
+
+  PrefixSet(KafkaSession session, CutState base) {
+    this.session = session;
+    this.base = base;
+    prefixes = base.indexPrefixes();
+  }
+
+  /** Returns the prefixes in the order in which their partitions were first seen. */
+  Map<PartitionId, LogPrefix> getPrefixes() {
+    Map<PartitionId, LogPrefix> marked = new LinkedHashMap<>();
+    prefixes.forEach(
+        (partition, prefix) ->
+            marked.put(
+                partition,
+                new LogPrefix(
+                    prefix.endOffset(),
+                    prefix.leaderEpoch(),
+                    prefix.openTransactions().stream()
+                        .map(open -> isCommitted(open) ? open.markCommitted() : open)
+                        .toList())));
+    return marked;
+  }
+
+  /** Adds the partitions that were created meanwhile, and reads the end of every log. */
+  Map<PartitionId, Long> readHighWatermarks() throws IOException {
+    var _ = session.refreshLayout();
+    session.requireSameTopics(base);
+    for (PartitionId partition : session.getClient().getLayout().listPartitions()) {
+      prefixes.putIfAbsent(partition, LogPrefix.createAt(0));
+    }
+    Map<PartitionId, Long> highWatermarks =
+        session.getClient().readOffsets(prefixes.keySet(), OffsetKind.HIGH_WATERMARK);
+    for (Map.Entry<PartitionId, Long> end : highWatermarks.entrySet()) {
+      LogPrefix prefix = getPrefix(end.getKey());
+      if (end.getValue() < prefix.endOffset()) {
+        session.getReader().verifyPrefixes(Map.of(end.getKey(), prefix));
+        throw new IOException(
+            "the leader of %s reports the high watermark %d, below the backed-up offset %d"
+                .formatted(end.getKey(), end.getValue(), prefix.endOffset()));
+      }
+    }
+    return highWatermarks;
+  }
+
+  /**
+   * Moves the prefixes to the last stable offsets without reading the records between, in which
+   * every transaction has ended. The caller must then raise them to high watermarks that it reads
+   * afterwards, and decide the open transactions, because commits are among the skipped records.
+   */
+  void skipToStableOffsets() throws IOException {
+    // Nothing else would compare the skipped-from prefixes with the leaders' logs.
+    session.getReader().verifyPrefixes(prefixes);
+    session
+        .getClient()
+        .readOffsets(prefixes.keySet(), OffsetKind.LAST_STABLE)
+        .forEach(
+            (partition, stableOffset) -> {
+              if (stableOffset > getPrefix(partition).endOffset()) {
+                // The last batch is read for its leader epoch.
+                prefixes.put(partition, LogPrefix.createAt(stableOffset - 1));
+              }
+            });
+  }
+
+  /** Raises prefixes to {@code endOffsets}, and then to the rest of each committed transaction. */
+  void raisePrefixes(Map<PartitionId, Long> endOffsets) throws IOException {
+    readThrough(endOffsets);
+    while (!incompleteProducerIds.isEmpty()) {
+      // The producer's earlier transactions have lower epochs, and this one's commit a higher one.
+      Map<Long, Integer> maxEpochs = new HashMap<>(committedEpochsByProducer);
+      maxEpochs.keySet().retainAll(incompleteProducerIds);
+      incompleteProducerIds.clear();
+      Map<PartitionId, Long> requiredOffsets = new HashMap<>();
+      var _ =
+          scanAhead(
+              readHighWatermarks(),
+              partition ->
+                  (batch, _) -> {
+                    RecordBatch header = batch.header();
+                    Integer maxEpoch = maxEpochs.get(header.producerId());
+                    if (maxEpoch != null && header.producerEpoch() <= maxEpoch) {
+                      requiredOffsets.put(partition, header.nextOffset());
+                    }
+                  });
+      readThrough(requiredOffsets);
+    }
+  }
+
+  /** Includes those of {@code transactions} that have committed, and returns the undecided ones. */
+  Undecided includeCommitted(Set<LoggedTransaction> transactions) throws IOException {
+    Undecided undecided = new Undecided(new HashSet<>(), new HashSet<>());
+    if (transactions.isEmpty()) {
+      return undecided;
+    }
+    // The coordinators come first: they report a commit until all its control records are readable.
+    TransactionCoordinators.States states =
+        new TransactionCoordinators(session.getClient())
+            .readStates(
+                transactions.stream()
+                    .map(logged -> logged.transaction.producerId())
+                    .collect(Collectors.toSet()));
+    Map<LoggedTransaction, LogBatch> controlBatches = findControlBatches(transactions);
+    Map<PartitionId, Long> requiredOffsets = new HashMap<>();
+    for (LoggedTransaction logged : transactions) {
+      OpenTransaction open = logged.transaction;
+      LogBatch control = controlBatches.get(logged);
+      if (control == null) {
+        if (states.commitEpochs().getOrDefault(open.producerId(), -1) == open.producerEpoch() + 1) {
+          recordCommit(open);
+        } else if (states.ongoingProducerIds().contains(open.producerId())) {
+          undecided.ongoing.add(logged);
+        } else {
+          undecided.unknown.add(logged);
+        }
+      } else if (isIdentifiedCommit(control, open)) {
+        recordCommit(open);
+      } else if (control.isCommitMarker()) {
+        requiredOffsets.merge(logged.partition, control.header().nextOffset(), Math::max);
+      }
+    }
+    raisePrefixes(requiredOffsets);
+    return undecided;
+  }
+
+  /**
+   * Returns whether {@code batch} commits {@code open} under transaction version 2, which raises
+   * the epoch with every transaction. Under version 1, nothing in a log links the transaction's
+   * parts.
+   */
+  static boolean isIdentifiedCommit(LogBatch batch, OpenTransaction open) {
+    return batch.isCommitMarker() && batch.header().producerEpoch() > open.producerEpoch();
+  }
+
+  private Map<LoggedTransaction, LogBatch> findControlBatches(Set<LoggedTransaction> transactions)
+      throws IOException {
+    Map<PartitionId, Long> highWatermarks = readHighWatermarks();
+    highWatermarks
+        .keySet()
+        .retainAll(transactions.stream().map(LoggedTransaction::partition).toList());
+    Map<LoggedTransaction, LogBatch> controlBatches = new HashMap<>();
+    var _ =
+        scanAhead(
+            highWatermarks,
+            partition ->
+                (batch, before) -> {
+                  if (batch.header().isControlBatch()) {
+                    before
+                        .findTransaction(batch.header().producerId())
+                        .map(open -> new LoggedTransaction(partition, open))
+                        .filter(transactions::contains)
+                        .ifPresent(logged -> controlBatches.put(logged, batch));
+                  }
+                });
+    return controlBatches;
+  }
+
+  private void readThrough(Map<PartitionId, Long> endOffsets) throws IOException {
+    BatchVisitor commitVisitor =
+        (batch, before) -> {
+          if (batch.header().isControlBatch()) {
+            before
+                .findTransaction(batch.header().producerId())
+                .filter(open -> isIdentifiedCommit(batch, open))
+                .ifPresent(this::recordCommit);
+          }
+        };
+    for (LogScan scan : scanAhead(endOffsets, _ -> commitVisitor)) {
+      prefixes.put(scan.getPartition(), scan.getPrefix());
+    }
+  }
+
+  /** Skips removed records, because the cursor that ships them reports their loss. */
+  private List<LogScan> scanAhead(
+      Map<PartitionId, Long> endOffsets, Function<PartitionId, BatchVisitor> visitorFactory)
+      throws IOException {
+    List<LogScan> scans = new ArrayList<>();
+    endOffsets.forEach(
+        (partition, endOffset) ->
+            scans.add(
+                new LogScan(
+                    partition,
+                    getPrefix(partition),
+                    endOffset,
+                    GapPolicy.SKIP,
+                    visitorFactory.apply(partition))));
+    session.getReader().readAllBatches(scans);
+    return scans;
+  }
+
+  private void recordCommit(OpenTransaction open) {
+    if (!open.isCommitted()
+        && open.producerEpoch() > committedEpochsByProducer.getOrDefault(open.producerId(), -1)) {
+      committedEpochsByProducer.put(open.producerId(), open.producerEpoch());
+      incompleteProducerIds.add(open.producerId());
+    }
+  }
+
+  private boolean isCommitted(OpenTransaction open) {
+    return committedEpochsByProducer.getOrDefault(open.producerId(), -1) == open.producerEpoch();
+  }
+
+  private LogPrefix getPrefix(PartitionId partition) {
+    return requireNonNull(prefixes.get(partition));
+  }
+}

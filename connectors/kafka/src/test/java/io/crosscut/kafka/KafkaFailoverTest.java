@@ -1,0 +1,227 @@
+package io.crosscut.kafka;
+
+import static io.crosscut.kafka.KafkaClients.createProducer;
+import static io.crosscut.kafka.KafkaClients.createTopic;
+import static io.crosscut.kafka.KafkaClients.createTransactionalProducer;
+import static io.crosscut.kafka.KafkaClients.sendValues;
+import static io.crosscut.kafka.KafkaClients.waitUntil;
+import static io.crosscut.kafka.restore.CutContents.listValues;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.kafkaclient.KafkaDependencies;
+import io.crosscut.platform.Futures;
+import io.crosscut.servers.kafka.KafkaCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses three brokers. The last test downgrades them. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class KafkaFailoverTest {
+  @TempDir static Path clusterDirectory;
+  private static KafkaCluster cluster;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startBrokers() throws IOException {
+    cluster = KafkaCluster.startCluster(clusterDirectory, 3);
+    cluster.createTopic(KafkaDependencies.COMMIT_TOKEN_TOPIC, 1, Map.of());
+  }
+
+  @AfterAll
+  static void stopBrokers() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  @Order(1)
+  void cutsFollowTheLeadersThroughTheLossOfABroker() throws Exception {
+    String topic = createTopic(cluster, 3);
+    Set<String> acknowledged = ConcurrentHashMap.newKeySet();
+    AtomicBoolean isStopped = new AtomicBoolean();
+    try (TestBackup backup = new TestBackup(directory, cluster, topic);
+        Producer<String, String> producer = createProducer(cluster, "request.timeout.ms", "2000");
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> writer =
+          executor.submit(
+              () -> {
+                for (int index = 0; !isStopped.get(); index++) {
+                  String value = Integer.toString(index);
+                  producer.send(new ProducerRecord<>(topic, index % 3, "key", value)).get();
+                  acknowledged.add(value);
+                }
+                return null;
+              });
+      try {
+        waitUntil("each partition has records", () -> acknowledged.size() > 30);
+        backup.seedSource();
+        takeCompleteCuts(backup, topic, acknowledged);
+        SourceSnapshot snapshot = backup.getSource().openSnapshot();
+
+        cluster.getBroker(0).getProcess().kill();
+        takeCompleteCuts(backup, topic, acknowledged);
+        backup.readSnapshot(snapshot);
+        takeCompleteCuts(backup, topic, acknowledged);
+
+        cluster.getBroker(0).restartBroker();
+        waitUntil("all replicas are in sync", () -> isInSync(topic, 3));
+        cluster.getBroker(1).getProcess().pause();
+        takeCompleteCuts(backup, topic, acknowledged);
+        cluster.getBroker(1).getProcess().resume();
+        takeCompleteCuts(backup, topic, acknowledged);
+      } finally {
+        isStopped.set(true);
+      }
+      writer.get();
+      takeCut(backup);
+
+      assertThat(listValues(backup, topic).stream().sorted().toList())
+          .isEqualTo(acknowledged.stream().sorted().toList());
+    }
+  }
+
+  @Test
+  @Order(2)
+  void uncleanElectionIsADivergenceAlsoWhenTheLogHasGrownAgain() throws Exception {
+    String topic = "unclean";
+    Map<String, String> settings =
+        Map.of("min.insync.replicas", "1", "unclean.leader.election.enable", "true");
+    waitUntil("all brokers are back", () -> isInSync(KafkaDependencies.COMMIT_TOKEN_TOPIC, 3));
+    try (Admin admin = cluster.createAdmin();
+        TestBackup backup = new TestBackup(directory, cluster, topic);
+        Producer<String, String> producer = createProducer(cluster)) {
+      NewTopic definition = new NewTopic(topic, Map.of(0, List.of(0, 1))).configs(settings);
+      admin.createTopics(List.of(definition)).all().get();
+      sendValues(producer, topic, "replicated");
+      backup.seedSource();
+      assertThat(backup.getSource().inspectServer())
+          .extracting(finding -> finding.severity() + " " + finding.subject())
+          .containsExactly(
+              "ERROR unclean.leader.election.enable of topic unclean",
+              "WARNING min.insync.replicas of topic unclean");
+      cluster.getBroker(1).getProcess().kill();
+      sendValues(producer, topic, "lost");
+      takeCut(backup);
+      assertThat(listValues(backup, topic)).containsExactly("replicated", "lost");
+
+      cluster.getBroker(0).getProcess().kill();
+      cluster.getBroker(1).restartBroker();
+      sendValues(producer, topic, "replacement", "more");
+
+      assertThatThrownBy(() -> takeCut(backup))
+          .isInstanceOf(SourceDivergedException.class)
+          .hasMessageContaining("unclean-0 has lost replicated records below offset 2");
+      assertThatThrownBy(backup::replaceAgent).isInstanceOf(SourceDivergedException.class);
+      backup.seedSource();
+      assertThat(listValues(backup, topic)).containsExactly("replicated", "replacement", "more");
+    } finally {
+      cluster.getBroker(0).restartBroker();
+    }
+  }
+
+  @Test
+  @Order(3)
+  void transactionOfVersion1IsUntracked() throws Exception {
+    String topic = createTopic(cluster, 1);
+    try (Admin admin = cluster.createAdmin();
+        TestBackup backup = new TestBackup(directory, cluster, topic)) {
+      FeatureUpdate downgrade =
+          new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
+      admin
+          .updateFeatures(Map.of("transaction.version", downgrade), new UpdateFeaturesOptions())
+          .all()
+          .get();
+      waitUntil(
+          "the downgrade is a finding",
+          () ->
+              backup.getSource().inspectServer().stream()
+                  .anyMatch(finding -> finding.subject().equals("transaction.version")));
+      backup.seedSource();
+      Marker start = backup.getMarker();
+      DependencyContext context = new DependencyContext();
+      try (Producer<String, String> producer = createTransactionalProducer(cluster, context)) {
+        producer.beginTransaction();
+        sendValues(producer, topic, "committed");
+        producer.commitTransaction();
+      }
+
+      backup.shipCut(backup.extendMarker(start, context.getToken().dependencies()).marker());
+
+      assertThat(listValues(backup, topic)).containsExactly("committed");
+      assertThat(backup.readTokens(start, backup.getMarker()).untrackedCount).isEqualTo(1);
+    }
+  }
+
+  /** Takes cuts until 30 more writes are acknowledged. Each has all that preceded its proposal. */
+  private static void takeCompleteCuts(TestBackup backup, String topic, Set<String> acknowledged) {
+    int targetCount = acknowledged.size() + 30;
+    waitUntil(
+        "a cut has " + targetCount + " writes",
+        () -> {
+          Set<String> expected = Set.copyOf(acknowledged);
+          takeCut(backup);
+          assertThat(expected).allMatch(Set.copyOf(listValues(backup, topic))::contains);
+          return expected.size() >= targetCount;
+        });
+  }
+
+  /** Retries after an ordinary failure, as an agent does. */
+  private static void takeCut(TestBackup backup) throws IOException {
+    long startNanos = System.nanoTime();
+    for (boolean hasFailed = false; ; hasFailed = true) {
+      try {
+        if (hasFailed) {
+          backup.replaceAgent();
+        }
+        backup.takeCut();
+        return;
+      } catch (IOException e) {
+        if (e.getClass() != IOException.class
+            || System.nanoTime() - startNanos > Duration.ofMinutes(1).toNanos()) {
+          throw e;
+        }
+        Futures.sleepFor(Duration.ofMillis(25));
+      }
+    }
+  }
+
+  private static boolean isInSync(String topic, int replicaCount) throws Exception {
+    try (Admin admin = cluster.createAdmin()) {
+      return admin
+          .describeTopics(List.of(topic))
+          .allTopicNames()
+          .get()
+          .get(topic)
+          .partitions()
+          .stream()
+          .allMatch(partition -> partition.isr().size() == replicaCount);
+    }
+  }
+}

@@ -1,0 +1,352 @@
+package io.crosscut.kafka;
+
+import static io.crosscut.kafka.KafkaClients.changeSetting;
+import static io.crosscut.kafka.KafkaClients.commitOffset;
+import static io.crosscut.kafka.KafkaClients.createProducer;
+import static io.crosscut.kafka.KafkaClients.createSettings;
+import static io.crosscut.kafka.KafkaClients.createTopic;
+import static io.crosscut.kafka.KafkaClients.deleteRecords;
+import static io.crosscut.kafka.KafkaClients.readRecords;
+import static io.crosscut.kafka.KafkaClients.readSetting;
+import static io.crosscut.kafka.KafkaClients.readValues;
+import static io.crosscut.kafka.KafkaClients.sendValues;
+import static io.crosscut.kafka.KafkaClients.waitUntil;
+import static io.crosscut.kafka.restore.CutContents.getGroupOffset;
+import static io.crosscut.kafka.restore.CutContents.listValues;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.RecordSink;
+import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.kafkaclient.KafkaDependencies;
+import io.crosscut.kafkaclient.TrackedConsumer;
+import io.crosscut.kafkaclient.TrackedProducer;
+import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.servers.kafka.KafkaCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KafkaSourceTest {
+  private static final ExternalDependency ROW = new PositionDependency(42, 1, 1000);
+
+  @TempDir Path directory;
+  private final DependencyContext context = new DependencyContext();
+  private KafkaCluster cluster;
+  private String topic;
+  private long streamId;
+  private TestBackup backup;
+  private Producer<String, String> producer;
+
+  @BeforeEach
+  void seedTopic() throws IOException {
+    cluster = SharedClusters.getProduction();
+    topic = createTopic(cluster, 1);
+    streamId = KafkaDependencies.computeStreamId(cluster.getClusterId(), topic, 0);
+    backup = new TestBackup(directory, cluster, topic);
+    backup.seedSource();
+    producer = new TrackedProducer<>(createSettings(cluster), null, null, () -> context);
+  }
+
+  @AfterEach
+  void closeClients() {
+    producer.close();
+    backup.close();
+  }
+
+  @Test
+  void recordCarriesTheTokenAndItsPositionReplacesIt() throws Exception {
+    context.addDependency(ROW);
+    ProducerRecord<String, String> record = new ProducerRecord<>(topic, "tracked");
+    record.headers().add(KafkaDependencies.TOKEN_HEADER, "forwarded".getBytes(UTF_8));
+    producer.send(record).get();
+    try (Producer<String, String> plain = createProducer(cluster, "compression.type", "gzip")) {
+      sendValues(plain, topic, "no token");
+      plain.send(record).get();
+    }
+
+    TestBackup.Tokens tokens = backup.readTokens(backup.getMarker(), backup.proposeMarker());
+
+    assertThat(tokens.dependencies).containsExactly(ROW);
+    assertThat(tokens.untrackedCount).isEqualTo(2);
+    assertThat(context.getToken().dependencies())
+        .containsExactly(new PositionDependency(streamId, 0, 1));
+    assertThat(backup.getSource().listStreamIds()).contains(streamId);
+  }
+
+  @Test
+  void extensionStopsAtTheDependencyAndReportsFalseOnes() throws Exception {
+    Marker proposed = backup.proposeMarker();
+    sendValues(producer, topic, "required");
+    ExternalDependency required = context.getToken().dependencies().getFirst();
+    sendValues(producer, topic, "later");
+    List<ExternalDependency> invented =
+        List.of(new PositionDependency(streamId, 1, 3), new ItemDependency(streamId, "text"));
+
+    CutClosure.MarkerExtension extension =
+        backup.extendMarker(proposed, List.of(required, invented.get(0), invented.get(1)));
+    backup.shipCut(extension.marker());
+
+    assertThat(listValues(backup, topic)).containsExactly("required");
+    assertThat(extension.missing()).isEqualTo(invented);
+    assertThat(backup.extendMarker(extension.marker(), invented).marker())
+        .isEqualTo(extension.marker());
+  }
+
+  @Test
+  void offsetCommitEntersTheCutAfterTheOneThatSawIt() throws Exception {
+    sendValues(producer, topic, "a", "b");
+    commitOffset(cluster, topic, topic, 2);
+
+    backup.takeCut();
+    assertThat(getGroupOffset(backup, topic, topic)).isEqualTo(-1);
+    backup.replaceAgent();
+    backup.takeCut();
+    assertThat(getGroupOffset(backup, topic, topic)).isEqualTo(2);
+
+    commitOffset(cluster, topic, topic, 1);
+    backup.takeCut();
+    backup.takeCut();
+    assertThat(getGroupOffset(backup, topic, topic)).as("after a rewind").isEqualTo(1);
+
+    try (Admin admin = cluster.createAdmin()) {
+      admin.deleteConsumerGroups(List.of(topic)).all().get();
+    }
+    backup.takeCut();
+    backup.takeCut();
+    assertThat(getGroupOffset(backup, topic, topic)).as("after a deletion").isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void writeAfterAnOffsetCommitIncludesOnlyThatCommit(String protocol) throws Exception {
+    sendValues(producer, topic, "a");
+    Marker proposed = backup.proposeMarker();
+    commitOffset(cluster, "other-" + topic, topic, 1);
+    DependencyContext reader = new DependencyContext();
+    try (TrackedConsumer<String, String> consumer =
+        new TrackedConsumer<>(
+            createSettings(cluster, "group.id", topic, "group.protocol", protocol),
+            null,
+            null,
+            () -> reader)) {
+      consumer.assign(List.of(new TopicPartition(topic, 0)));
+      List<ConsumerRecord<String, String>> records = new ArrayList<>();
+      waitUntil(
+          "the record is read",
+          () -> {
+            consumer.poll(Duration.ofMillis(20)).forEach(records::add);
+            return !records.isEmpty();
+          });
+      assertThat(reader.getToken())
+          .isEqualTo(context.getToken())
+          .isEqualTo(consumer.createContext(records.getFirst()).getToken());
+      consumer.commitSync();
+    }
+
+    backup.shipCut(backup.extendMarker(proposed, reader.getToken().dependencies()).marker());
+
+    assertThat(getGroupOffset(backup, topic, topic)).isEqualTo(1);
+    assertThat(getGroupOffset(backup, "other-" + topic, topic)).isEqualTo(-1);
+  }
+
+  @Test
+  void addedPartitionsAndTopicsAreBackedUpWithoutASeeding() throws Exception {
+    String oldTopic = createTopic(cluster, 1);
+    sendValues(producer, oldTopic, "expired", "old");
+    deleteRecords(cluster, oldTopic, 1);
+    commitOffset(cluster, oldTopic, oldTopic, 2);
+    backup.takeCut();
+    backup.takeCut();
+    try (Admin admin = cluster.createAdmin();
+        Producer<String, String> plain = createProducer(cluster)) {
+      admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+      plain.send(new ProducerRecord<>(topic, 1, "key", "added")).get();
+    }
+    backup.setConfig(TestBackup.createConfig(cluster, null, topic, oldTopic));
+
+    backup.takeCut();
+
+    assertThat(listValues(backup, topic)).containsExactly("added");
+    assertThat(listValues(backup, oldTopic)).containsExactly("old");
+    assertThat(getGroupOffset(backup, oldTopic, oldTopic)).isEqualTo(2);
+
+    backup.setConfig(
+        TestBackup.createConfig(cluster, null, topic, oldTopic, createTopic(cluster, 5)));
+    assertThatThrownBy(backup::proposeMarker).hasMessageContaining("max_partitions is 8");
+    backup.setConfig(TestBackup.createConfig(cluster, null, topic));
+    assertThatThrownBy(backup::proposeMarker).isInstanceOf(SourceTrimmedException.class);
+  }
+
+  @Test
+  void anyProcessReadsTheSameRecordsAcrossALargeBacklog() throws Exception {
+    Marker start = backup.getMarker();
+    try (Producer<String, String> bulk = createProducer(cluster, "linger.ms", "5")) {
+      for (int index = 0; index < 120_000; index++) {
+        var _ = bulk.send(new ProducerRecord<>(topic, Integer.toString(index)));
+      }
+    }
+    backup.takeCut();
+    assertThat(listValues(backup, topic)).hasSize(120_000).endsWith("119999");
+    ByteBuffer first = readDelta(start, backup.getMarker());
+    sendValues(producer, topic, "after the marker");
+    commitOffset(cluster, topic, topic, 5);
+    changeSetting(cluster, topic, "retention.ms", "123456789");
+
+    backup.replaceAgent();
+
+    assertThat(readDelta(start, backup.getMarker())).isEqualTo(first);
+  }
+
+  @Test
+  void retentionTrimsOneCutLaterAndAnUnreadRecordIsAGap() throws Exception {
+    sendValues(producer, topic, "expired", "kept");
+    backup.takeCut();
+    deleteRecords(cluster, topic, 1);
+    backup.takeCut();
+    assertThat(listValues(backup, topic)).containsExactly("expired", "kept");
+    backup.takeCut();
+    assertThat(listValues(backup, topic)).containsExactly("kept");
+
+    sendValues(producer, topic, "unread", "last");
+    deleteRecords(cluster, topic, 3);
+
+    assertThatThrownBy(backup::takeCut)
+        .isInstanceOf(SourceTrimmedException.class)
+        .hasMessageContaining("starts at offset 3");
+  }
+
+  @Test
+  void seedingSkipsWhatExpiresMeanwhile() throws Exception {
+    sendValues(producer, topic, "expired", "kept");
+    SourceSnapshot snapshot = backup.getSource().openSnapshot();
+    deleteRecords(cluster, topic, 1);
+    sendValues(producer, topic, "after the snapshot");
+
+    backup.readSnapshot(snapshot);
+    assertThat(listValues(backup, topic)).containsExactly("kept");
+    backup.takeCut();
+    assertThat(listValues(backup, topic)).containsExactly("kept", "after the snapshot");
+  }
+
+  @Test
+  void compactionOfAnUnreadRecordIsAGapAndASeedingKeepsTheOffsets() throws Exception {
+    changeSetting(cluster, topic, "cleanup.policy", "compact");
+    changeSetting(cluster, topic, "min.cleanable.dirty.ratio", "0.0");
+    changeSetting(cluster, topic, "segment.ms", "1");
+    waitUntil(
+        "the first record is compacted",
+        () -> {
+          sendValues(producer, topic, "value");
+          return readRecords(cluster, topic, 0).getFirst().offset() > 0;
+        });
+    changeSetting(cluster, topic, "min.compaction.lag.ms", "3600000");
+
+    assertThatThrownBy(backup::takeCut)
+        .isInstanceOf(SourceTrimmedException.class)
+        .hasMessageContaining("min.compaction.lag.ms");
+
+    List<String> before = readValues(cluster, topic);
+    backup.seedSource();
+    backup.takeCut();
+    List<String> after = readValues(cluster, topic);
+    backup.restoreCut(null);
+    // A pass of the cleaner can still be running.
+    assertThat(readValues(SharedClusters.getDestination(), topic))
+        .isSubsetOf(before)
+        .containsAll(after);
+    assertThat(readSetting(SharedClusters.getDestination(), topic, "cleanup.policy"))
+        .isEqualTo("compact");
+  }
+
+  @Test
+  void seedingThatCanMissATombstoneFails() throws Exception {
+    changeSetting(cluster, topic, "cleanup.policy", "compact");
+    changeSetting(cluster, topic, "delete.retention.ms", "0");
+
+    assertThatThrownBy(backup::seedSource).hasMessageContaining("delete.retention.ms of 0");
+  }
+
+  @Test
+  void recreatedTopicAndAnotherClusterHaveDiverged() throws Exception {
+    try (Admin admin = cluster.createAdmin()) {
+      admin.deleteTopics(List.of(topic)).all().get();
+    }
+    cluster.createTopic(topic, 1, Map.of());
+    sendValues(producer, topic, "new history");
+    assertThatThrownBy(backup::proposeMarker)
+        .isInstanceOf(SourceDivergedException.class)
+        .hasMessageContaining("deleted and created again");
+
+    backup.setConfig(TestBackup.createConfig(SharedClusters.getDestination(), null, topic));
+    assertThatThrownBy(backup::replaceAgent)
+        .isInstanceOf(SourceDivergedException.class)
+        .hasMessageContaining("the backup is of cluster " + cluster.getClusterId());
+  }
+
+  @Test
+  void transactionalProducerNamesTheMissingTopic() throws Exception {
+    TestBackup.deleteSharedTopic();
+    try (Producer<String, String> transactional =
+        new TrackedProducer<>(
+            createSettings(
+                SharedClusters.getDestination(),
+                "transactional.id",
+                topic,
+                "max.block.ms",
+                "500"))) {
+      waitUntil(
+          "the coordinator answers",
+          () -> {
+            try {
+              transactional.initTransactions();
+              throw new AssertionError("initTransactions has succeeded without the topic");
+            } catch (KafkaException e) {
+              return e.getMessage().contains("needs the topic crosscut-commit-tokens");
+            }
+          });
+    }
+  }
+
+  private ByteBuffer readDelta(Marker start, Marker end) throws IOException {
+    Map<Integer, ByteWriter> bytesByStream = new TreeMap<>();
+    RecordSink sink =
+        (streamIndex, bytes, offset, length) ->
+            bytesByStream
+                .computeIfAbsent(streamIndex, _ -> new ByteWriter())
+                .writeBytes(bytes, offset, length);
+    SourceCursor cursor = backup.getSource().openCursor(start);
+    while (!cursor.readToMarker(end, 100_000, sink)) {}
+    ByteWriter all = new ByteWriter();
+    bytesByStream.values().forEach(stream -> all.writeSized(stream.asByteBuffer()));
+    return all.asByteBuffer();
+  }
+}

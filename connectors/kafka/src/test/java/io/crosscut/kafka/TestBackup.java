@@ -1,0 +1,211 @@
+package io.crosscut.kafka;
+
+import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.DependencyCursor;
+import io.crosscut.connector.external.DependencySink;
+import io.crosscut.connector.restore.SourceWriter;
+import io.crosscut.connector.restore.StagedSource;
+import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.MutationVisitor;
+import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.kafka.source.KafkaSource;
+import io.crosscut.kafkaclient.KafkaDependencies;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.restore.staging.StagingTarget;
+import io.crosscut.servers.kafka.KafkaCluster;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+
+/** Calls a source as an agent does, and applies its records to a restore's staging store. */
+public final class TestBackup implements StagedSource, Closeable {
+  /** What the records between two markers depend on. */
+  public static final class Tokens implements DependencySink {
+    public final List<ExternalDependency> dependencies = new ArrayList<>();
+    public int untrackedCount;
+
+    @Override
+    public void acceptDependency(ExternalDependency dependency) {
+      dependencies.add(dependency);
+    }
+
+    @Override
+    public void acceptUntrackedWrite() {
+      untrackedCount++;
+    }
+  }
+
+  private static final int MAX_BYTES = 64 << 10;
+
+  private final Path directory;
+  private final StagingTarget staging;
+  private KafkaConfig config;
+  private KafkaSource source;
+  private SourceCursor cursor;
+  private Marker marker;
+  private Instant cutEndTime = Instant.now();
+
+  public TestBackup(Path directory, KafkaCluster cluster, String... topics) {
+    this(directory, createConfig(cluster, null, topics));
+  }
+
+  public TestBackup(Path directory, KafkaConfig config) {
+    this.directory = directory;
+    this.config = config;
+    staging = new StagingTarget(new SystemDisk(), directory);
+    source = new KafkaSource(() -> this.config);
+  }
+
+  public static KafkaConfig createConfig(
+      KafkaCluster cluster, KafkaConfig.RestoreOptions options, String... topics) {
+    return new KafkaConfig("bus", null, cluster.listAddresses(), List.of(topics), 8, null, options);
+  }
+
+  public KafkaSource getSource() {
+    return source;
+  }
+
+  public Marker getMarker() {
+    return marker;
+  }
+
+  public void setConfig(KafkaConfig newConfig) {
+    config = newConfig;
+  }
+
+  public void setCutEndTime(Instant time) {
+    cutEndTime = time;
+  }
+
+  /** Replaces the source by one that knows only the last marker, as on another host. */
+  public void replaceAgent() throws IOException {
+    source.close();
+    source = new KafkaSource(() -> config);
+    source.verifyMarker(marker);
+    cursor = source.openCursor(marker);
+  }
+
+  public void seedSource() throws IOException {
+    readSnapshot(source.openSnapshot());
+  }
+
+  public void readSnapshot(SourceSnapshot opened) throws IOException {
+    staging.deleteSource(config.name());
+    try (SourceSnapshot snapshot = opened;
+        SourceWriter.Batch batch = staging.openSource(getTopology()).createBatch()) {
+      while (!snapshot.readRecords(MAX_BYTES, batch)) {}
+      batch.commitRecords(new byte[0]);
+      marker = snapshot.getMarker(0);
+    }
+    cursor = source.openCursor(marker);
+  }
+
+  public Marker proposeMarker() throws IOException {
+    return source.placeMarkers(marker.epoch() + 1, marker.epoch() + 1, marker).getFirst();
+  }
+
+  /** Ships what the open epoch has, and then the rest of a new proposal. */
+  public void takeCut() throws IOException {
+    try (SourceWriter.Batch batch = staging.openSource(getTopology()).createBatch()) {
+      cursor.readOpenEpoch(marker.epoch() + 1, MAX_BYTES, batch);
+      batch.commitRecords(new byte[0]);
+    }
+    shipCut(proposeMarker());
+  }
+
+  public void shipCut(Marker end) throws IOException {
+    try (SourceWriter.Batch batch = staging.openSource(getTopology()).createBatch()) {
+      while (!cursor.readToMarker(end, MAX_BYTES, batch)) {}
+      batch.commitRecords(new byte[0]);
+    }
+    marker = end;
+  }
+
+  /** Extends {@code proposed} in a source that has not made that proposal. */
+  public CutClosure.MarkerExtension extendMarker(Marker proposed, List<ExternalDependency> required)
+      throws IOException {
+    try (KafkaSource other = new KafkaSource(() -> config)) {
+      return other.extendMarker(proposed, required);
+    }
+  }
+
+  public Tokens readTokens(Marker start, Marker end) throws IOException {
+    Tokens tokens = new Tokens();
+    DependencyCursor reader = source.openDependencyCursor(start, end);
+    while (!reader.readDependencies(MAX_BYTES, tokens)) {}
+    return tokens;
+  }
+
+  /** Loads the last cut into the shared destination, and returns the warnings. */
+  public List<String> restoreCut(KafkaConfig.RestoreOptions options) throws Exception {
+    return restoreInto(createConfig(SharedClusters.getDestination(), options));
+  }
+
+  public List<String> restoreInto(KafkaConfig destination) throws Exception {
+    deleteSharedTopic();
+    return loadInto(destination, this);
+  }
+
+  /** Runs the steps of {@code crosscut restore}, which a later call resumes. */
+  public List<String> loadInto(KafkaConfig destination, StagedSource data) throws IOException {
+    Path stateDirectory = directory.resolve("bus.load");
+    KafkaConnector connector = new KafkaConnector();
+    connector.validateDestination(
+        destination,
+        ClusterConfig.createWithDefaults(
+            UUID.randomUUID(), List.of(), List.of(), List.of(config), List.of()),
+        stateDirectory);
+    return connector.loadSource(data, destination, Files.createDirectories(stateDirectory));
+  }
+
+  /** Every cut has the topic of commit tokens, so an earlier test has restored it too. */
+  public static void deleteSharedTopic() throws Exception {
+    String topic = KafkaDependencies.COMMIT_TOKEN_TOPIC;
+    try (Admin admin = SharedClusters.getDestination().createAdmin()) {
+      if (admin.listTopics().names().get().contains(topic)) {
+        admin.deleteTopics(List.of(topic)).all().get();
+        KafkaClients.waitUntil(
+            topic + " is deleted", () -> !admin.listTopics().names().get().contains(topic));
+      }
+    }
+  }
+
+  @Override
+  public SourceTopology getTopology() {
+    return config.toSourceTopology();
+  }
+
+  @Override
+  public Optional<Instant> getCutEndTime() {
+    return Optional.of(cutEndTime);
+  }
+
+  @Override
+  public void scanStream(int streamIndex, MutationVisitor visitor) throws IOException {
+    staging.openSource(getTopology()).scanStream(streamIndex, visitor);
+  }
+
+  @Override
+  public InputStream openBlob(BlobReference blob) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void close() {
+    source.close();
+    staging.close();
+  }
+}

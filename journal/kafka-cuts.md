@@ -1,0 +1,67 @@
+# Cuts on Kafka
+
+The connector must turn a marker into the same records in any process (rule 29), keep transactions whole, and never put a group's offset ahead of its effects.
+Facts about Kafka are from the 4.4.0 sources, and each has a test on a real broker.
+
+## Reading
+
+`KafkaConsumer` hides producer ids and control records, and `read_committed` stops at the last stable offset, behind which acknowledged writes wait for any open
+transaction. So the connector sends Fetch requests itself, through the client library's `NetworkClient`, which keeps TLS and SASL. That class is not public API, and the
+record classes moved to another package in 4.x, so the connector ships with one library version. The wrappers use only public API.
+
+The ends come from ListOffsets, not from a fetch response: after an election only ListOffsets refuses a high watermark that may be lower than the old leader's. Each fetch names the
+last batch's leader epoch, so the broker itself reports a truncated log, even one that has grown again.
+
+## Streams
+
+| Option | Result |
+|---|---|
+| A configured stream for each partition | Adding a partition leaves acknowledged writes unprotected until somebody edits the file. The list can only be appended to, so `partitions = 8` cannot be raised |
+| One stream, with a key for each batch | Retention would need a delete for each batch, when its offsets are already gone |
+| A pool of streams, assigned in the marker | Chosen. It costs a hash for each unused stream in every manifest, so the default is 128 |
+
+## Transactions
+
+The design was to read `__transaction_state`. Under transaction version 2 (KIP-890) that is unnecessary: the producer epoch rises with each transaction, so a producer id and
+an epoch name it in every partition, and its control records have the next epoch.
+
+| Option | Result |
+|---|---|
+| Raise every partition to the transaction's control record | The restore would need no list. But a control record is written after newer records, so the termination argument of rule 26 fails. Not built |
+| Decide by a prefix of `__transaction_state` | Another privilege, another internal format, 50 more positions, and a compacted log |
+| Raise to the data records, and list the transaction as committed in the marker | Chosen |
+
+A commit can be acknowledged before any partition has it. ListTransactions reports it as `PrepareCommit` until all have, so the connector asks that first and the logs second.
+The test makes this state permanent with `max.message.bytes = 1`, which refuses the control records.
+
+Under version 1 nothing in the logs links the parts. Counting control records fails, because a retried one is indistinguishable from that of a transaction without data in the partition.
+Such commits count as untracked.
+
+The design also missed that a commit is a write with its own dependencies. In *send, insert a row, commit*, the record's token lacks the row, and a consumer sees the record only after it.
+
+| Where the commit's token goes | Result |
+|---|---|
+| The last record, held back until the commit | An application that waits for its acknowledgement would deadlock |
+| The metadata of a fake group's offset | Two more round trips, a limit of 4 KB, and a group with a growing lag in every dashboard |
+| A record in a topic of its own, only if the context has changed | Chosen. The operator must create one topic |
+
+## Group offsets and settings
+
+Polling OffsetFetch cannot give the offsets of exactly the transactions in a cut. Shipping `__consumer_offsets` as a stream would make each compaction of it a gap. So the connector
+replays that log, and puts the result into the marker, as it does with settings. The position of 64 partitions and three groups took 1,735 bytes, and 2,059 with open transactions.
+
+"Read the offsets before the ends" is not enough, because another agent reads the database's end at its own time. A cut therefore takes plain commits only below the previous cut's end of
+that log, which precedes every proposal of this cut. A deletion of records waits one cut for the same reason. A dependency on a commit takes that commit alone, because a prefix would bring
+other groups' commits.
+
+## Time of a closure round
+
+One broker with 64 partitions, 300-byte records, four producers with one shared context, and 100 rounds after 50 of warm-up. One run, on 32 cores at a load average of 20.
+
+| Load | Proposal, p50 / p99 ms | Reading tokens | Extension |
+|---|---|---|---|
+| 18,000 records a second | 10.9 / 22.7 | 17.1 / 38.5 | 8.2 / 12.8 |
+| 5,400 a second, in transactions of 25 | 19.6 / 37.0 | 14.3 / 23.5 | 14.5 / 52.8 |
+
+The aim is a few milliseconds, so this is a miss. A proposal makes four round trips in sequence, and three more for each pass over transactions; they could be pipelined. Tokens are decoded for
+each record, although a context repeats one until its next acknowledgement. The run did not call `readOpenEpoch`, so each proposal also fetched the whole epoch.
