@@ -17,6 +17,7 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | Restore and failover | [restore-resume](restore-resume.md), [restore-speed](restore-speed.md), [restore-redesign](restore-redesign.md), [restore-at-20-gb](restore-at-20-gb.md), [promotion](promotion.md), [old-source-disks](old-source-disks.md) |
 | Operations | [monitoring](monitoring.md), [drills-and-stranded-writes](drills-and-stranded-writes.md), [saved-tokens](saved-tokens.md), [write-proofs](write-proofs.md), [client-evidence](client-evidence.md), [packaging](packaging.md), [operator-slips](operator-slips.md), [closed-cut-holds](closed-cut-holds.md), [cut-reports](cut-reports.md) |
 | PostgreSQL | [postgres-wrapper](postgres-wrapper.md), [postgres-markers](postgres-markers.md), [postgres-snapshots](postgres-snapshots.md), [postgres-expiry](postgres-expiry.md) |
+| Kafka | [kafka-cuts](kafka-cuts.md), [kafka-restore](kafka-restore.md) |
 | Code | [module-layout](module-layout.md), [explicit-states](explicit-states.md), [connector-api](connector-api.md) |
 | Reviews | [design-review](design-review.md), [design-review-backup](design-review-backup.md), [test-changes](test-changes.md), [fault-tests](fault-tests.md), [test-command](test-command.md) |
 | Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md), [coordinator-incarnations](coordinator-incarnations.md) |
