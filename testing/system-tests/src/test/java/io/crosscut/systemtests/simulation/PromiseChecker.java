@@ -143,8 +143,18 @@ final class PromiseChecker {
     checkDisks();
   }
 
-  /** Checks a reading that was requested when {@code earlier} had been announced. */
-  void checkReading(WatermarkReader.Reading reading, Watermark earlier, long readerNanos) {
+  /** Returns the timeline of the saved cuts, which changes when a promotion takes effect. */
+  int getSavedTimeline() {
+    return saved.timeline();
+  }
+
+  /**
+   * Checks a reading that was requested when {@code earlier} had been announced.
+   *
+   * @param earlierTimeline {@link #getSavedTimeline} at that time
+   */
+  void checkReading(
+      WatermarkReader.Reading reading, Watermark earlier, int earlierTimeline, long readerNanos) {
     Watermark watermark = reading.watermark();
     if (!reading.confirmed()
         && watermark.timeline() < saved.timeline()
@@ -176,8 +186,13 @@ final class PromiseChecker {
           earlier.savedEpochs(),
           watermark.savedEpochs());
       groups.get(ClusterConfig.CATALOG_GROUP).checkWatermarkIsOnTwoDisks(watermark);
+      // A reply from before a promotion can arrive after it, with the cuts whose loss it accepts.
+      IntervalSet allowedCuts =
+          earlierTimeline < saved.timeline() && watermark.timeline() < saved.timeline()
+              ? saved.savedEpochs().unite(droppedCuts)
+              : saved.savedEpochs();
       requireTrue(
-          watermark.savedEpochs().subtract(saved.savedEpochs()).isEmpty(),
+          watermark.savedEpochs().subtract(allowedCuts).isEmpty(),
           "rule 16: cut %d was announced, but a promotion has dropped it",
           watermark.epoch());
       savedCuts.untrackedCuts.checkWatermark(watermark);

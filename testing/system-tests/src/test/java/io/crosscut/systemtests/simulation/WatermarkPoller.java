@@ -35,6 +35,7 @@ final class WatermarkPoller {
 
   void readWatermark() {
     Watermark announced = checker.getAnnouncedWatermark();
+    int timeline = checker.getSavedTimeline();
     long awaitedEpoch = platform.random().nextBoolean() ? announced.epoch() + 1 : 0;
     // The check runs in a task of its own, because the future would swallow its exception.
     var _ =
@@ -48,7 +49,10 @@ final class WatermarkPoller {
                             () -> {
                               if (reading != null) {
                                 checker.checkReading(
-                                    reading, announced, platform.clock().getMonotonicNanos());
+                                    reading,
+                                    announced,
+                                    timeline,
+                                    platform.clock().getMonotonicNanos());
                                 tokenChecker.checkReading(reading);
                                 listener.accept(reading);
                               } else if (!(failure.getCause() instanceof IOException)) {
