@@ -100,12 +100,18 @@ public final class StandinServer implements Closeable {
             () -> this.config.findAgentOf(name).isPresent(),
             () -> log.isConfirmedOn(config.getTimeline()),
             log::getShippedSavedEpoch);
+    ClientEvidence evidence = new ClientEvidence(config, name, clock, disk, log);
     Service service =
         resources.add(
             switch (ServiceType.fromConfig(standin)) {
               case DATABASE ->
                   new DatabaseService(
-                      layout.streams(), serviceDirectory, store, clock, log::readClock, usage);
+                      layout.streams(),
+                      serviceDirectory,
+                      store,
+                      clock,
+                      new OwnLogObserver(log, evidence),
+                      usage);
               case QUEUE -> new QueueService(standin, store, clock, usage);
               case OBJECTS -> new ObjectService(store, new BlobFiles(disk, directory));
             });
@@ -132,7 +138,6 @@ public final class StandinServer implements Closeable {
     startTask("standin-compactor", COLLECTOR_INTERVAL_MS, store::compactIfDamaged);
     trimmer = new Trimmer(clock, disk, directory, log, new TrimmableStore(store));
     startTask("standin-trimmer", TRIM_INTERVAL_MS, this::trimBacklog);
-    ClientEvidence evidence = new ClientEvidence(config, name, clock, disk, log);
     startTask(
         "standin-evidence",
         EVIDENCE_INTERVAL_MS,

@@ -2,6 +2,7 @@ package io.crosscut.standin.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.crosscut.client.CausalContext;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Clock;
@@ -25,7 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The shards of a database server. {@link TransactionDriver} describes the two-phase commit. */
@@ -43,7 +44,7 @@ public final class DatabaseService implements Service {
   private static final int MIN_LOCK_TIMEOUT_MS = 10_000;
 
   private final StateStore store;
-  private final Supplier<HybridTimestamp> logClock;
+  private final Consumer<CausalContext> logObserver;
   private final UsageDetector usage;
   private final TransactionTable transactions;
   private volatile Routing routing;
@@ -56,18 +57,18 @@ public final class DatabaseService implements Service {
   /**
    * Loads the unfinished transactions of {@code streams} from {@code store}.
    *
-   * @param logClock returns the token for a message to another shard
+   * @param logObserver merges the end of this server's log into a context, as a reply would
    */
   public DatabaseService(
       List<String> streams,
       ServiceDirectory directory,
       StateStore store,
       Clock clock,
-      Supplier<HybridTimestamp> logClock,
+      Consumer<CausalContext> logObserver,
       UsageDetector usage)
       throws IOException {
     this.store = store;
-    this.logClock = logClock;
+    this.logObserver = logObserver;
     this.usage = usage;
     routing = Routing.create(streams, directory);
     transactions = new TransactionTable(clock, store, streams.size());
@@ -247,7 +248,7 @@ public final class DatabaseService implements Service {
     transactions.recoverTransactions(
         () -> {
           // Rule 4: a message from one stream to another carries a token.
-          recoveryClient.getCausalContext().observeTimestamp(logClock.get());
+          logObserver.accept(recoveryClient.getCausalContext());
           return recoveryClient.getTransactionDriver();
         },
         current.shardsByStreamIndex());
