@@ -80,9 +80,19 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
   }
 
   /**
+   * What a node has of a generation of which it lacks cuts.
+   *
+   * @param firstMissingEpoch the node reproduces the state before this delta, which is not below
+   *     the floor; 0 if it has no such state
+   * @param epochs its intact deltas
+   */
+  record IntactDeltas(SequenceId generation, long firstMissingEpoch, IntervalSet epochs) {}
+
+  /**
    * From a node of any group, to its peers and the catalog nodes.
    *
    * @param cuts the restorable cuts that the sender lacks
+   * @param intactDeltas what it has of the generations of {@code cuts}
    * @param foreignCopies the restorable cuts that the sender has of a moved source, although
    *     another group is responsible for them
    * @param overdueBreaks those that the sender knows from claims, and that no commit has followed
@@ -92,6 +102,7 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
   record MissingCuts(
       int group,
       LostCuts cuts,
+      List<IntactDeltas> intactDeltas,
       Map<String, IntervalSet> foreignCopies,
       List<HistoryBreak> overdueBreaks,
       List<HistoryBreak> pendingBreaks,

@@ -99,9 +99,9 @@ public final class LossDetector {
   }
 
   /**
-   * Returns the cuts that every reporting node of a group lacks, if at least two report. A saved
-   * cut was on two nodes, so two that lack it prove a loss, whereas one may only be behind. A node
-   * outside the catalog's group knows only the losses of its own group.
+   * Returns the cuts that the reporting nodes of a group lack even together, if at least two
+   * report. A saved cut was on two nodes, so two that lack it prove a loss, whereas one may only be
+   * behind. A node outside the catalog's group knows only the losses of its own group.
    */
   public LostCuts getLostCuts() {
     return lostCuts;
@@ -233,6 +233,7 @@ public final class LossDetector {
         new MissingCuts(
             writer.getView().getGroup(),
             cuts,
+            CombinedCopies.listIntactDeltas(writer.getDurableState(), cuts),
             foreignCopies,
             breaks.overdue(),
             breaks.pending(),
@@ -277,9 +278,12 @@ public final class LossDetector {
                     .computeIfAbsent(report.group(), _ -> new ArrayList<>())
                     .add(report.cuts()));
     lostCuts =
-        reportsByGroup.values().stream()
+        listReportsByGroup().values().stream()
             .filter(nodes -> nodes.size() >= ClusterConfig.QUORUM)
-            .map(this::intersectReports)
+            .map(
+                nodes ->
+                    intersectReports(nodes.stream().map(MissingCuts::cuts).toList())
+                        .subtract(CombinedCopies.findRestorableCuts(nodes)))
             .reduce(LostCuts.NONE, LostCuts::unite);
   }
 

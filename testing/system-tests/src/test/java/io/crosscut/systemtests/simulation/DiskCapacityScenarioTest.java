@@ -167,7 +167,6 @@ final class DiskCapacityScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB107", failure = "lost cuts before the repair")
   void cutIsNotLostWhileEachDeltaHasAnIntactCopy() throws IOException {
     startSystemWithCheckpoints();
     simulation
