@@ -3,21 +3,26 @@ package io.crosscut.agent;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.agent.closure.ClosedMarkerWriter;
 import io.crosscut.agent.divergence.EvidenceSender;
 import io.crosscut.agent.election.WriterElection;
 import io.crosscut.agent.generation.GenerationController;
 import io.crosscut.agent.generation.RunningGeneration;
 import io.crosscut.agent.marker.MarkerPlacer;
+import io.crosscut.agent.marker.MarkerWriter;
 import io.crosscut.agent.shipping.DamagedBlobs;
 import io.crosscut.agent.shipping.FrameSender;
 import io.crosscut.agent.shipping.ReplicaGroups;
+import io.crosscut.agent.source.ClosureAdapter;
 import io.crosscut.agent.source.SealController;
 import io.crosscut.agent.source.SourceAccess;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.EpochKey;
+import io.crosscut.platform.Message;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.epoch.EpochFeed;
+import io.crosscut.protocol.message.ClosureProtocol;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
@@ -49,7 +54,7 @@ final class ActiveAgent implements EpochFeed.Listener {
   private final SealController seal;
   private final WriterElection election;
   private final EpochFeed feed;
-  private final MarkerPlacer placer;
+  private final MarkerWriter markerWriter;
   private final GenerationController generations;
   private @Nullable String sourceMismatch;
   private @Nullable Topology deferredTopology;
@@ -71,10 +76,15 @@ final class ActiveAgent implements EpochFeed.Listener {
     feed =
         new EpochFeed(
             context.platform(), context.config(), self, context.journal().getLastEpoch(), this);
-    placer =
-        new MarkerPlacer(context, feed::checkSourceEpoch, this::pollSource, this::handleFailure);
+    ClosureAdapter closure = context.source().getClosure();
+    markerWriter =
+        closure == null
+            ? new MarkerPlacer(
+                context, feed::checkSourceEpoch, this::pollSource, this::handleFailure)
+            : new ClosedMarkerWriter(
+                context, closure, feed::broadcastMessage, this::pollSource, this::handleFailure);
     generations =
-        new GenerationController(context, groups, election, seal, placer, feed::sendChange);
+        new GenerationController(context, groups, election, seal, markerWriter, feed::sendChange);
     context.platform().loop().scheduleRepeatedly(FrameSender.INTERVAL_NANOS, this::runTimers);
     context.platform().loop().scheduleRepeatedly(RETRY_INTERVAL_NANOS, this::advanceState);
   }
@@ -100,7 +110,7 @@ final class ActiveAgent implements EpochFeed.Listener {
             .or(this::findDamage)
             .or(() -> election.findWaitingReplacement().filter(_ -> access.isStalled()))
             .orElse(""),
-        placer.getMarkerEpoch(),
+        markerWriter.getMarkerEpoch(),
         getSendingEpoch(),
         feed.getUnopenedEpoch(),
         roundTripNanos,
@@ -155,7 +165,21 @@ final class ActiveAgent implements EpochFeed.Listener {
 
   @Override
   public void onRecords(List<EpochRecord> records) {
-    placer.acceptRecords(records);
+    markerWriter.acceptRecords(records);
+  }
+
+  @Override
+  public void onSubscribed(Consumer<Message> coordinator) {
+    if (markerWriter instanceof ClosedMarkerWriter closedMarkers) {
+      closedMarkers.handleSubscription(coordinator);
+    }
+  }
+
+  @Override
+  public void onClosureMessage(ClosureProtocol message, Consumer<Message> coordinator) {
+    if (markerWriter instanceof ClosedMarkerWriter closedMarkers) {
+      closedMarkers.handleMessage(message, coordinator);
+    }
   }
 
   private void followSource(Topology topology, SourceHistory source) {
@@ -272,7 +296,7 @@ final class ActiveAgent implements EpochFeed.Listener {
     if (generations.isStartingGeneration()) {
       return AgentState.STARTING_GENERATION;
     }
-    if (placer.isAwaitingAnnouncement()) {
+    if (markerWriter.isAwaitingAnnouncement()) {
       return AgentState.EPOCH_NOT_ANNOUNCED;
     }
     return getSendingEpoch() > 0 ? AgentState.SHIPPING : AgentState.RESUMING;

@@ -9,6 +9,7 @@ import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Message;
+import io.crosscut.protocol.message.ClosureProtocol;
 import io.crosscut.protocol.message.EpochProtocol.EpochKeyCommitted;
 import io.crosscut.protocol.message.EpochProtocol.EpochKeyStored;
 import io.crosscut.protocol.message.EpochProtocol.EpochsOpened;
@@ -56,6 +57,9 @@ final class AgentSubscriptions {
     void onChangeRequest(TopologyChange change, Connection connection);
 
     void onEpochQuery(long epoch, Connection connection);
+
+    /** Follows a change of a {@link ClosureMember}. */
+    void onClosureMessage();
   }
 
   private static final long MAX_QUEUED_BYTES = 256 << 10;
@@ -158,6 +162,19 @@ final class AgentSubscriptions {
       topology.findSourceOfAgent(timeline, agent).ifPresent(subscription::sendHint);
     }
     return false;
+  }
+
+  /**
+   * Returns the writer of {@code source}, if it has joined the closure of the newest generation.
+   */
+  Optional<ClosureMember> findClosureMember(SourceHistory source) {
+    long generation = source.generations().getLast().firstEpoch();
+    return subscriptionsByAgent.getOrDefault(source.agent(), List.of()).stream()
+        .filter(
+            subscription -> subscription.isWriter && subscription.findAdmittedSource().isPresent())
+        .map(subscription -> subscription.closure)
+        .filter(member -> member.hasJoined(generation, state.getLastEpoch()))
+        .findFirst();
   }
 
   /** Returns the key that {@code agent} has reported on each open connection. */
@@ -304,6 +321,7 @@ final class AgentSubscriptions {
   private final class Subscription implements Acceptor.Session {
     private final String agent;
     private final Connection connection;
+    private final ClosureMember closure;
     private @Nullable SubscribeEpochs request;
     private @Nullable EpochKeyStored storedKey;
     private @Nullable EpochKey sentKey;
@@ -321,6 +339,7 @@ final class AgentSubscriptions {
     Subscription(String agent, Connection connection) {
       this.agent = agent;
       this.connection = connection;
+      closure = new ClosureMember(connection);
     }
 
     @Override
@@ -343,6 +362,11 @@ final class AgentSubscriptions {
 
         case EpochKeyStored stored -> storedKey = stored;
         case QueryEpoch(long epoch) -> listener.onEpochQuery(epoch, connection);
+        case ClosureProtocol closureMessage -> {
+          closure.acceptMessage(closureMessage);
+          pushUpdates();
+          listener.onClosureMessage();
+        }
         default -> {}
       }
     }
@@ -452,6 +476,9 @@ final class AgentSubscriptions {
         List<EpochRecord> records = state.history().listRecords(sentEpoch + 1);
         connection.send(new EpochsOpened(records));
         sentEpoch = records.getLast().epoch();
+      }
+      if (!queueFull) {
+        closure.pushMarkers(source.getName(), state.getClosedCuts());
       }
       if (sentEpoch < state.getLastEpoch()) {
         pushScheduled = true;

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,7 @@ public final class Coordinator implements Closeable {
   private MemberStatus status = MemberStatus.INITIAL;
   private CoordinatorState state = CoordinatorState.INITIAL;
   private @Nullable EpochOpener opener;
+  private @Nullable CutCloser closer;
 
   private Coordinator(Platform platform, ClusterConfig config, CoordinatorConfig node, Hello self)
       throws IOException {
@@ -146,6 +148,13 @@ public final class Coordinator implements Closeable {
       changeStatus(newStatus);
     } else if (opener != null) {
       opener.recordCommit(state);
+      advanceClosure();
+    }
+  }
+
+  private void advanceClosure() {
+    if (closer != null && opener != null && opener.hasCurrentLog()) {
+      closer.advanceClosure(state);
     }
   }
 
@@ -172,15 +181,12 @@ public final class Coordinator implements Closeable {
     if (opener != null) {
       opener.stop();
       opener = null;
+      closer = null;
     }
     if (newStatus.isLeader()) {
-      opener =
-          new EpochOpener(
-              platform,
-              config,
-              agents,
-              standbys,
-              command -> member.propose(newStatus.term(), command));
+      Consumer<byte[]> proposer = command -> member.propose(newStatus.term(), command);
+      closer = new CutCloser(platform, agents, proposer);
+      opener = new EpochOpener(platform, config, agents, standbys, proposer);
       opener.start(state, newStatus.electedAfterRestart());
     }
   }
@@ -194,6 +200,11 @@ public final class Coordinator implements Closeable {
     @Override
     public void onChangeRequest(TopologyChange change, Connection connection) {
       submitChange(change, connection);
+    }
+
+    @Override
+    public void onClosureMessage() {
+      advanceClosure();
     }
 
     @Override

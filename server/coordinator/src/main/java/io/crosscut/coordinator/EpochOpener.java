@@ -62,6 +62,7 @@ final class EpochOpener {
 
   private long dueAtNanos;
   private boolean startingIncarnation;
+  private boolean hasOpenedEpoch;
   private boolean stopped;
   private List<String> awaitedStandbys = List.of();
 
@@ -91,6 +92,11 @@ final class EpochOpener {
     stopped = true;
   }
 
+  /** Returns whether this term has committed an epoch, and no other node is ahead of the log. */
+  boolean hasCurrentLog() {
+    return hasOpenedEpoch && !startingIncarnation;
+  }
+
   List<String> getAwaitedStandbys() {
     return awaitedStandbys;
   }
@@ -112,6 +118,7 @@ final class EpochOpener {
 
   void recordCommit(CoordinatorState committed) {
     if (state.getLastEpoch() < proposedEpoch && committed.getLastEpoch() >= proposedEpoch) {
+      hasOpenedEpoch = true;
       answerQueries();
       scheduleProposal(committed, false);
     }

@@ -1,9 +1,11 @@
 package io.crosscut.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.consensus.StateMachine;
+import io.crosscut.coordinator.ClosedCuts.ClosedCut;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.topology.Topology;
@@ -26,11 +28,32 @@ final class EpochStateMachine implements StateMachine<CoordinatorState> {
       @Nullable Topology topology,
       boolean discardsRecords) {}
 
-  /** An entry of the Raft log; {@code changedKey} is null if the key stays. */
-  private record EpochCommand(OpenEpoch openEpoch, @Nullable EpochKey changedKey) {}
+  /**
+   * Commits the markers of external sources (rule 27).
+   *
+   * @param savedEpoch the markers up to it are no longer needed
+   */
+  record CloseCut(long incarnation, long previousClosedEpoch, ClosedCut cut, long savedEpoch) {
+    boolean appliesTo(CoordinatorState state) {
+      return incarnation == state.incarnation()
+          && previousClosedEpoch == state.getClosedCuts().getLastEpoch();
+    }
+  }
+
+  /**
+   * An entry of the Raft log, with {@code openEpoch} or {@code closeCut}.
+   *
+   * @param changedKey null if the key stays
+   */
+  private record EpochCommand(
+      @Nullable OpenEpoch openEpoch, @Nullable EpochKey changedKey, @Nullable CloseCut closeCut) {}
+
+  static byte[] encodeCommand(CloseCut command) {
+    return BinaryCodec.encode(new EpochCommand(null, null, command), EpochCommand.class);
+  }
 
   static byte[] encodeCommand(OpenEpoch command, @Nullable EpochKey changedKey) {
-    return BinaryCodec.encode(new EpochCommand(command, changedKey), EpochCommand.class);
+    return BinaryCodec.encode(new EpochCommand(command, changedKey, null), EpochCommand.class);
   }
 
   @Override
@@ -41,8 +64,25 @@ final class EpochStateMachine implements StateMachine<CoordinatorState> {
   @Override
   public CoordinatorState applyCommand(CoordinatorState state, byte[] bytes) throws IOException {
     EpochCommand entry = BinaryCodec.decode(bytes, EpochCommand.class);
-    OpenEpoch command = entry.openEpoch;
-    EpochKey key = entry.changedKey == null ? state.epochKey() : entry.changedKey;
+    return entry.closeCut != null
+        ? closeCut(state, entry.closeCut)
+        : openEpoch(state, requireNonNull(entry.openEpoch), entry.changedKey);
+  }
+
+  private static CoordinatorState closeCut(CoordinatorState state, CloseCut command) {
+    if (!command.appliesTo(state)) {
+      return state;
+    }
+    return new CoordinatorState(
+        state.incarnation(),
+        state.topology(),
+        state.history(),
+        state.epochKey(),
+        state.getClosedCuts().appendCut(command.cut, command.savedEpoch));
+  }
+
+  private static CoordinatorState openEpoch(
+      CoordinatorState state, OpenEpoch command, @Nullable EpochKey changedKey) throws IOException {
     if (command.previousIncarnation != state.incarnation()
         || command.previousEpoch != state.getLastEpoch()
         || command.record.epoch() <= state.getLastEpoch()) {
@@ -53,7 +93,8 @@ final class EpochStateMachine implements StateMachine<CoordinatorState> {
         requireNonNullElse(command.topology, state.topology()),
         (command.discardsRecords ? EpochHistory.EMPTY : state.history())
             .appendRecord(command.record),
-        key);
+        changedKey == null ? state.epochKey() : changedKey,
+        command.discardsRecords ? null : state.closedCuts());
   }
 
   @Override

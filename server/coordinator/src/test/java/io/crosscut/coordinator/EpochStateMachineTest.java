@@ -25,7 +25,7 @@ class EpochStateMachineTest {
     assertThat(openEpoch(state, 2, 3)).isSameAs(state);
     assertThat(openEpoch(state, 1, 2).getLastEpoch()).isEqualTo(2);
     CoordinatorState otherIncarnation =
-        new CoordinatorState(5, state.topology(), state.history(), null);
+        new CoordinatorState(5, state.topology(), state.history(), null, null);
     assertThat(openEpoch(otherIncarnation, 1, 2)).isSameAs(otherIncarnation);
     assertThat(openEpoch(state, 1, 9).history().listRecords(2))
         .extracting(EpochRecord::epoch)

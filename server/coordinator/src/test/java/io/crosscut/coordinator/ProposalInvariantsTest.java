@@ -49,7 +49,7 @@ class ProposalInvariantsTest {
       throws IOException {
     EpochHistory history = EpochHistory.EMPTY.appendRecord(new EpochRecord(5, 0, 0, List.of()));
     ProposalInvariants.checkProposal(
-        new CoordinatorState(7, TOPOLOGY, history, null), baseline, epoch, topology);
+        new CoordinatorState(7, TOPOLOGY, history, null, null), baseline, epoch, topology);
   }
 
   private static void assertViolation(Baseline baseline, long epoch, Topology topology) {

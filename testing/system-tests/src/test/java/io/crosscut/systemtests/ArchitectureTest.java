@@ -27,11 +27,13 @@ class ArchitectureTest {
           Map.entry("platform", List.of()),
           Map.entry("externalclient", List.of()),
           Map.entry("connector", List.of("platform", "externalclient")),
-          Map.entry("protocol", List.of("platform", "connector")),
+          Map.entry("protocol", List.of("platform", "connector", "externalclient")),
           Map.entry("simulation", List.of("platform", "connector", "protocol")),
           Map.entry("consensus", List.of("platform", "connector", "protocol")),
-          Map.entry("coordinator", List.of("platform", "connector", "protocol", "consensus")),
-          Map.entry("agent", List.of("platform", "connector", "protocol")),
+          Map.entry(
+              "coordinator",
+              List.of("platform", "connector", "protocol", "consensus", "externalclient")),
+          Map.entry("agent", List.of("platform", "connector", "protocol", "externalclient")),
           Map.entry("admin", List.of("platform", "connector", "protocol", "client")),
           Map.entry(
               "standby",

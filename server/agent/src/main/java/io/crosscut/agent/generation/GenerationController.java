@@ -13,7 +13,7 @@ import io.crosscut.agent.generation.GenerationState.Preparing;
 import io.crosscut.agent.generation.GenerationState.Refused;
 import io.crosscut.agent.generation.GenerationState.Requesting;
 import io.crosscut.agent.generation.GenerationState.Running;
-import io.crosscut.agent.marker.MarkerPlacer;
+import io.crosscut.agent.marker.MarkerWriter;
 import io.crosscut.agent.seeding.OpenSnapshot;
 import io.crosscut.agent.shipping.FrameSender;
 import io.crosscut.agent.shipping.ReplicaGroup;
@@ -53,7 +53,7 @@ public final class GenerationController {
   private final WriterElection election;
   private final SealController seal;
   private final StreamAdmission admission;
-  private final MarkerPlacer placer;
+  private final MarkerWriter markerWriter;
   private final Consumer<TopologyChange> changeSender;
   private @Nullable SourceHistory history;
   private GenerationState state = new Idle();
@@ -66,13 +66,13 @@ public final class GenerationController {
       ReplicaGroups groups,
       WriterElection election,
       SealController seal,
-      MarkerPlacer placer,
+      MarkerWriter markerWriter,
       Consumer<TopologyChange> changeSender) {
     this.context = context;
     this.groups = groups;
     this.election = election;
     this.seal = seal;
-    this.placer = placer;
+    this.markerWriter = markerWriter;
     this.changeSender = changeSender;
     admission = new StreamAdmission(context, seal);
   }
@@ -141,7 +141,7 @@ public final class GenerationController {
 
   private void admitStreams(SourceHistory source) {
     admission.admitStreams(source, groups.getCurrentGroup());
-    placer.setMaxMarkerEpoch(admission.getMaxMarkerEpoch(source));
+    markerWriter.setMaxMarkerEpoch(admission.getMaxMarkerEpoch(source));
   }
 
   /** Checks the transition, and closes whatever {@code next} does not take over. */
@@ -286,7 +286,13 @@ public final class GenerationController {
         ? new Idle()
         : new Running(
             new RunningGeneration(
-                context, groups, placer, history, journalEpochs.get(), seed, this::handleFailure));
+                context,
+                groups,
+                markerWriter,
+                history,
+                journalEpochs.get(),
+                seed,
+                this::handleFailure));
   }
 
   /**

@@ -3,7 +3,7 @@ package io.crosscut.agent.generation;
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.crosscut.agent.marker.MarkerPlacer;
+import io.crosscut.agent.marker.MarkerWriter;
 import io.crosscut.agent.seeding.OpenSnapshot;
 import io.crosscut.agent.seeding.Seeder;
 import io.crosscut.agent.shipping.DamagedBlobs;
@@ -41,7 +41,7 @@ public final class RunningGeneration {
 
   private final SourceContext context;
   private final ReplicaGroups groups;
-  private final MarkerPlacer placer;
+  private final MarkerWriter markers;
   private final Generation generation;
   private final DeltaRouter router;
   private final SequenceId base;
@@ -61,17 +61,17 @@ public final class RunningGeneration {
   RunningGeneration(
       SourceContext context,
       ReplicaGroups groups,
-      MarkerPlacer placer,
+      MarkerWriter markers,
       SourceHistory source,
       IntervalSet.Range journalEpochs,
       @Nullable OpenSnapshot seed,
       Runnable failureListener) {
     this.context = context;
     this.groups = groups;
-    this.placer = placer;
+    this.markers = markers;
     generation = source.generations().getLast();
     router = new DeltaRouter(context, source, journalEpochs.first(), groups, failureListener);
-    placer.start(journalEpochs.last());
+    markers.start(generation.firstEpoch(), journalEpochs.last());
     this.failureListener = failureListener;
     base = source.getCurrentSequence().getSeedBase();
     baseGroup = source.placement().getGroupAt(generation.firstEpoch());
@@ -166,12 +166,15 @@ public final class RunningGeneration {
     } else if (seeder != null) {
       seeder.runTimers();
     }
+    if (seeder == null && resumption == Resumption.DONE) {
+      markers.recordBaseRead();
+    }
     missingBaseNanos = isBaseMissing() ? missingBaseNanos + FrameSender.INTERVAL_NANOS : 0;
   }
 
   void close() {
     isClosed = true;
-    placer.stop();
+    markers.stop();
     router.close();
     closeSeeder();
   }

@@ -19,16 +19,11 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.LongConsumer;
 
 /** Places and journals a marker for each announced epoch. */
-public final class MarkerPlacer {
+public final class MarkerPlacer implements MarkerWriter {
   private static final int MAX_MARKERS_PER_SYNC = 1024;
-
-  /** Beyond this the oldest records are dropped, and their markers are journaled without them. */
-  private static final int MAX_PENDING_RECORDS = 100_000;
 
   /**
    * Bounds the age margin of a marker when a token arrives before the announcement of its epoch.
@@ -48,10 +43,9 @@ public final class MarkerPlacer {
   private final Runnable pollListener;
   private final Runnable failureListener;
 
-  private final NavigableMap<Long, EpochRecord> pendingRecords = new TreeMap<>();
+  private final PendingRecords pendingRecords = new PendingRecords();
   private long markerEpoch;
   private long maxMarkerEpoch = Long.MAX_VALUE;
-  private long announcedEpoch;
   private long announcedAtNanos;
 
   /** The announced epoch at the time when the source showed {@link #observedSourceEpoch}. */
@@ -83,18 +77,19 @@ public final class MarkerPlacer {
     scheduleObservation();
   }
 
-  /** Continues the journal's generation after marker {@code lastEpoch}. */
-  public void start(long lastEpoch) {
+  @Override
+  public void start(long generation, long lastEpoch) {
     markerEpoch = lastEpoch;
     running = true;
     placeDueMarkers();
   }
 
+  @Override
   public void stop() {
     running = false;
   }
 
-  /** Defers the markers after {@code epoch}. */
+  @Override
   public void setMaxMarkerEpoch(long epoch) {
     if (epoch != maxMarkerEpoch) {
       maxMarkerEpoch = epoch;
@@ -102,26 +97,21 @@ public final class MarkerPlacer {
     }
   }
 
+  @Override
   public long getMarkerEpoch() {
     return markerEpoch;
   }
 
+  @Override
   public boolean isAwaitingAnnouncement() {
-    return observedSourceEpoch > announcedEpoch;
+    return observedSourceEpoch > pendingRecords.getAnnouncedEpoch();
   }
 
+  @Override
   public void acceptRecords(List<EpochRecord> records) {
-    for (EpochRecord record : records) {
-      if (record.epoch() > markerEpoch + 1) {
-        pendingRecords.putIfAbsent(record.epoch(), record);
-      }
-      announcedEpoch = Math.max(announcedEpoch, record.epoch());
-    }
+    pendingRecords.addRecords(records, markerEpoch);
     announcedAtNanos = platform.clock().getMonotonicNanos();
     proof.recordAnnouncement(records.getLast(), announcedAtNanos);
-    while (pendingRecords.size() > MAX_PENDING_RECORDS) {
-      pendingRecords.pollFirstEntry();
-    }
     placeDueMarkers();
   }
 
@@ -164,6 +154,7 @@ public final class MarkerPlacer {
    * acknowledged writes. Meanwhile status reports {@code EPOCH_NOT_ANNOUNCED}.
    */
   private void placeDueMarkers() {
+    long announcedEpoch = pendingRecords.getAnnouncedEpoch();
     if (busy || !running || announcedEpoch <= markerEpoch + 1 || markerEpoch >= maxMarkerEpoch) {
       return;
     }
@@ -182,7 +173,7 @@ public final class MarkerPlacer {
       long lastEpoch =
           Math.min(
               Math.min(observedAtEpoch - 1, maxMarkerEpoch), markerEpoch + MAX_MARKERS_PER_SYNC);
-      Map<Long, EpochRecord> records = new TreeMap<>(pendingRecords.headMap(lastEpoch + 1, true));
+      Map<Long, EpochRecord> records = pendingRecords.copyThrough(lastEpoch + 1);
       checkPlacement(lastEpoch, records.values());
       Map<Long, Long> ageMargins = new HashMap<>();
       records.forEach(
@@ -193,7 +184,7 @@ public final class MarkerPlacer {
           epoch -> {
             busy = false;
             markerEpoch = epoch;
-            pendingRecords.headMap(epoch + 1, true).clear();
+            pendingRecords.discardThrough(epoch + 1);
             proof.discardThrough(epoch);
             pollListener.run();
             placeDueMarkers();
@@ -206,7 +197,7 @@ public final class MarkerPlacer {
   /** A marker ends an epoch whose successor is announced, and whose topology is known (rule 1). */
   private void checkPlacement(long lastEpoch, Collection<EpochRecord> records) {
     checkInvariant(
-        lastEpoch < announcedEpoch,
+        lastEpoch < pendingRecords.getAnnouncedEpoch(),
         "marker %s would precede the announcement of the next epoch",
         lastEpoch);
     for (EpochRecord record : records) {

@@ -1,5 +1,7 @@
 package io.crosscut.agent.shipping;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.connector.source.EarlierHistory;
@@ -10,6 +12,7 @@ import io.crosscut.protocol.frame.DeltaEncoder;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.marker.ClosureFindings;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.protocol.topology.Topology;
@@ -134,6 +137,10 @@ final class TransferReader {
     source.verifyMarker(entry.marker());
     if (encoder.needsRunEnds(entry.marker())) {
       encoder.acceptRunEnds(cursor.listRunEnds(entry.marker()));
+    }
+    ClosureFindings findings = requireNonNullElse(entry.findings(), ClosureFindings.NONE);
+    for (long count = 0; count < findings.untrackedWriteCount(); count++) {
+      encoder.acceptUntrackedWrite();
     }
     encoder.finishDelta(entry, context, null);
     progress.untrackedWriteCount = encoder.getUntrackedWriteCount();

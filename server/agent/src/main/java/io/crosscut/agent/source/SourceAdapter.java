@@ -2,6 +2,10 @@ package io.crosscut.agent.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.ServerInspection;
+import io.crosscut.connector.external.ServerInspection.Finding;
+import io.crosscut.connector.external.ServerInspection.Severity;
 import io.crosscut.connector.source.Admission;
 import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
@@ -56,6 +60,7 @@ public final class SourceAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceAdapter.class);
 
   private final Source source;
+  private final @Nullable ClosureAdapter closure;
   private boolean isReady;
   private volatile @Nullable CommittedSource committed;
   private volatile List<String> configuredStreams = List.of();
@@ -63,6 +68,12 @@ public final class SourceAdapter {
 
   public SourceAdapter(Source source) {
     this.source = source;
+    closure = source instanceof CutClosure capability ? new ClosureAdapter(capability) : null;
+  }
+
+  /** Returns null unless the coordinators choose this source's markers. */
+  public @Nullable ClosureAdapter getClosure() {
+    return closure;
   }
 
   /** Takes the source's entry in the newest topology. Any thread may call this. */
@@ -87,7 +98,20 @@ public final class SourceAdapter {
 
   public boolean isReady() throws IOException {
     isReady = callSource("connect", source::isReady);
+    if (isReady && source instanceof ServerInspection inspection) {
+      runAction("use the server", () -> requireSafeServer(inspection));
+    }
     return isReady;
+  }
+
+  private static void requireSafeServer(ServerInspection inspection) throws IOException {
+    for (Finding finding : inspection.inspectServer()) {
+      if (finding.severity() == Severity.ERROR) {
+        throw new IOException(
+            "%s: %s; %s ('crosscut doctor' lists all findings)"
+                .formatted(finding.subject(), finding.problem(), finding.remedy()));
+      }
+    }
   }
 
   void reconnect() throws IOException {
@@ -202,7 +226,7 @@ public final class SourceAdapter {
   }
 
   public SourceCursor openCursor(@Nullable Marker marker) throws IOException {
-    return new Cursor(readLog("open the log", () -> source.openCursor(marker)));
+    return new Cursor(readLog("open the log", () -> source.openCursor(marker)), closure);
   }
 
   public void retainFrom(Marker marker) throws IOException {
@@ -210,7 +234,8 @@ public final class SourceAdapter {
   }
 
   public boolean needsSnapshot() throws IOException {
-    return callSource("inspect the log", source::needsSnapshot);
+    // A closure starts from a marker, which only a snapshot supplies.
+    return closure != null || callSource("inspect the log", source::needsSnapshot);
   }
 
   public SourceSnapshot openSnapshot() throws IOException {
@@ -348,7 +373,7 @@ public final class SourceAdapter {
   }
 
   /** A damaged log has lost committed records, so only an operator may replace its generation. */
-  private static <T> T readLog(String operation, Worker.Task<T> call) throws IOException {
+  static <T> T readLog(String operation, Worker.Task<T> call) throws IOException {
     try {
       return readState(operation, call);
     } catch (SourceDamagedException e) {
@@ -412,12 +437,16 @@ public final class SourceAdapter {
     }
   }
 
-  private record Cursor(SourceCursor cursor) implements SourceCursor {
+  private record Cursor(SourceCursor cursor, @Nullable ClosureAdapter closure)
+      implements SourceCursor {
     @Override
     public void readOpenEpoch(long epoch, int maxBytes, RecordSink sink) throws IOException {
-      var _ =
-          readLog(
-              "read the log", toTask(() -> cursor.readOpenEpoch(epoch, maxBytes, wrapSink(sink))));
+      if (closure == null || closure.isEpochOpen(epoch)) {
+        var _ =
+            readLog(
+                "read the log",
+                toTask(() -> cursor.readOpenEpoch(epoch, maxBytes, wrapSink(sink))));
+      }
     }
 
     @Override
@@ -426,7 +455,8 @@ public final class SourceAdapter {
     }
 
     private RecordSink wrapSink(RecordSink sink) {
-      return new BoundedSink(sink, cursor.reportsDependencies());
+      // A closure counts the untracked writes of its marker.
+      return new BoundedSink(sink, closure != null || cursor.reportsDependencies());
     }
 
     @Override

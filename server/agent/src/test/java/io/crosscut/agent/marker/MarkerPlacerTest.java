@@ -61,7 +61,7 @@ class MarkerPlacerTest {
                   placer =
                       new MarkerPlacer(
                           context, observedEpochs::add, () -> {}, () -> failureCount++);
-                  placer.start(0);
+                  placer.start(1, 0);
                 });
     runTasks();
   }
@@ -134,7 +134,7 @@ class MarkerPlacerTest {
     announceEpochs(1, 3);
     assertThat(journal.getLastEntry()).isNull();
 
-    placer.start(0);
+    placer.start(1, 0);
     runTasks();
 
     assertThat(journal.readEntry(2).nextEpoch()).isEqualTo(createRecord(3));
@@ -150,7 +150,7 @@ class MarkerPlacerTest {
     assertThat(failureCount).isEqualTo(1);
     assertThat(journal.getLastEntry()).isNull();
 
-    placer.start(0);
+    placer.start(1, 0);
     runTasks();
 
     assertThat(journal.getLastEpoch()).isEqualTo(2);

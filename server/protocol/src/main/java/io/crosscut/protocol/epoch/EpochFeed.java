@@ -14,6 +14,7 @@ import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
+import io.crosscut.protocol.message.ClosureProtocol;
 import io.crosscut.protocol.message.EpochProtocol.EpochKeyCommitted;
 import io.crosscut.protocol.message.EpochProtocol.EpochKeyStored;
 import io.crosscut.protocol.message.EpochProtocol.EpochNotOpened;
@@ -85,6 +86,12 @@ public final class EpochFeed {
 
     /** See {@link SourceHint}. */
     default void onSourceHint(SourceHistory source) {}
+
+    /** Follows the subscription on each new connection, to which {@code coordinator} sends. */
+    default void onSubscribed(Consumer<Message> coordinator) {}
+
+    /** Receives each message after the topologies and records that preceded it. */
+    default void onClosureMessage(ClosureProtocol message, Consumer<Message> coordinator) {}
   }
 
   /** The content of the file {@value #FILE_NAME} in the agent's data directory. */
@@ -234,7 +241,8 @@ public final class EpochFeed {
     }
   }
 
-  private void broadcastMessage(Message message) {
+  /** Sends {@code message} to each connected coordinator. */
+  public void broadcastMessage(Message message) {
     links.forEach(link -> link.sendMessage(message));
   }
 
@@ -385,6 +393,7 @@ public final class EpochFeed {
                     sourceEpoch,
                     shown.promisedIncarnation,
                     shown.acceptedIncarnation));
+            listener.onSubscribed(sender);
           });
     }
 
@@ -418,6 +427,8 @@ public final class EpochFeed {
         case RequestTopology() -> sendWhenDurable(new TopologyUpdate(state.topology));
         case EpochsOpened(List<EpochRecord> records) -> acceptRecords(records);
 
+        case ClosureProtocol closure ->
+            storeAcceptance(state.topology, () -> listener.onClosureMessage(closure, sender));
         case EpochKeyCommitted(EpochKey key) -> acceptKey(key);
         case EpochNotOpened(long epoch) -> reportUnopenedEpoch(epoch);
         case ChangeRefused(String reason) ->

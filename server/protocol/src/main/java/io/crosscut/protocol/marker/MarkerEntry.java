@@ -23,13 +23,25 @@ import org.jspecify.annotations.Nullable;
  * @param placedBeforeMicros the source host's wall clock after the marker was placed
  * @param ageMarginNanos the marker follows every write that was acknowledged at least this long
  *     before the readings of {@code nextEpoch}; null if the agent cannot prove any such time
+ * @param findings null unless the coordinators have closed the marker
  */
 public record MarkerEntry(
     long generation,
     Marker marker,
     @Nullable EpochRecord nextEpoch,
     long placedBeforeMicros,
-    @Nullable Long ageMarginNanos) {
+    @Nullable Long ageMarginNanos,
+    @Nullable ClosureFindings findings) {
+  /** Creates an entry of a marker that the source has placed. */
+  public MarkerEntry(
+      long generation,
+      Marker marker,
+      @Nullable EpochRecord nextEpoch,
+      long placedBeforeMicros,
+      @Nullable Long ageMarginNanos) {
+    this(generation, marker, nextEpoch, placedBeforeMicros, ageMarginNanos, null);
+  }
+
   /** Creates an entry that claims no freshness. */
   public MarkerEntry(
       long generation, Marker marker, @Nullable EpochRecord nextEpoch, long placedBeforeMicros) {

@@ -3,9 +3,15 @@ package io.crosscut.protocol.message;
 import static io.crosscut.protocol.message.CounterLimits.MAX_OPENED_EPOCH;
 import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.externalclient.InvalidDependencyTokenException;
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.marker.ClosedMarker;
+import io.crosscut.protocol.message.ClosureProtocol.ExtendMarker;
+import io.crosscut.protocol.message.ClosureProtocol.MarkerProposal;
+import io.crosscut.protocol.message.ClosureProtocol.MarkersClosed;
 import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
@@ -56,6 +62,15 @@ public final class MessageValidator {
       case SourceHint(SourceHistory source) -> isValidSource(source, MAX_OPENED_EPOCH);
       case EpochsOpened(List<EpochRecord> records) ->
           isSorted(records.stream().map(EpochRecord::epoch).toList(), 1, MAX_OPENED_EPOCH);
+      case ExtendMarker(_, byte[] required) -> isValidToken(required);
+      case MarkerProposal proposal -> isValidToken(proposal.dependencies());
+      case MarkersClosed(List<ClosedMarker> markers) ->
+          markers.stream()
+              .allMatch(
+                  closed ->
+                      closed.generation() <= closed.firstEpoch()
+                          && closed.firstEpoch() <= closed.getLastEpoch()
+                          && isValidEpoch(closed.getLastEpoch()));
       case StandbyBeacon beacon -> isValidEpoch(beacon.highestEpoch());
       case Frame frame -> isValidHeader(frame);
       case DirectFrame(Frame frame) -> isValidHeader(frame);
@@ -84,6 +99,15 @@ public final class MessageValidator {
               && haveReportEpochs(requireNonNullElse(commit.unreportedBreaks(), List.of()));
       default -> true;
     };
+  }
+
+  private static boolean isValidToken(byte[] bytes) {
+    try {
+      var _ = DependencyToken.decodeBytes(bytes);
+      return true;
+    } catch (InvalidDependencyTokenException _) {
+      return false;
+    }
   }
 
   private static boolean isValidEpoch(long epoch) {

@@ -10,6 +10,7 @@ public sealed interface ProtocolMessage extends Message
     permits SessionProtocol,
         ConsensusProtocol,
         EpochProtocol,
+        ClosureProtocol,
         EvidenceProtocol,
         TopologyProtocol,
         ShippingProtocol,

@@ -83,8 +83,8 @@ final class RestoreCheck {
         intactCuts.isEmpty(), "P3: cuts %s are reported as lost, but are intact", intactCuts);
   }
 
-  private static List<StoredDelta> readDeltas(
-      StoreReader reader, SequenceId sequence, IntervalSet epochs) throws IOException {
+  static List<StoredDelta> readDeltas(StoreReader reader, SequenceId sequence, IntervalSet epochs)
+      throws IOException {
     List<StoredDelta> deltas = new ArrayList<>();
     for (long epoch = epochs.findFirstPresent(0);
         epoch <= epochs.getLast();

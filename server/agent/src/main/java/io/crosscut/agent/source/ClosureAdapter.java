@@ -1,0 +1,60 @@
+package io.crosscut.agent.source;
+
+import static io.crosscut.agent.source.SourceAdapter.readLog;
+
+import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.DependencyCursor;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.externalclient.ExternalDependency;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The agent's calls of a connector's {@link CutClosure}, with the failures of {@link
+ * SourceAdapter}.
+ */
+public final class ClosureAdapter implements CutClosure {
+  private final CutClosure closure;
+  private volatile long proposedEpoch;
+
+  ClosureAdapter(CutClosure closure) {
+    this.closure = closure;
+  }
+
+  /** Records that the markers up to {@code epoch} may be fixed below the source's present end. */
+  public void recordProposal(long epoch) {
+    proposedEpoch = Math.max(proposedEpoch, epoch);
+  }
+
+  /**
+   * Returns whether the marker of {@code epoch} will follow all that the source has now (rule 27).
+   */
+  boolean isEpochOpen(long epoch) {
+    return epoch > proposedEpoch;
+  }
+
+  @Override
+  public Set<Long> listStreamIds() throws IOException {
+    return readLog("list the streams", closure::listStreamIds);
+  }
+
+  @Override
+  public DependencyCursor openDependencyCursor(Marker start, Marker end) throws IOException {
+    DependencyCursor cursor =
+        readLog("open the log", () -> closure.openDependencyCursor(start, end));
+    return (maxBytes, sink) ->
+        readLog("read dependencies", () -> cursor.readDependencies(maxBytes, sink));
+  }
+
+  @Override
+  public MarkerExtension extendMarker(Marker proposed, List<ExternalDependency> required)
+      throws IOException {
+    return readLog("extend a marker", () -> closure.extendMarker(proposed, required));
+  }
+
+  @Override
+  public ItemListing extendToAllItems(Marker proposed) throws IOException {
+    return readLog("list all items", () -> closure.extendToAllItems(proposed));
+  }
+}
