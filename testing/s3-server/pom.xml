@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>crosscut-s3-server</artifactId>
-  <description>Runs an unmodified MinIO server, alone or distributed, for tests.</description>
+  <description>Runs an unmodified MinIO server for tests.</description>
 
   <dependencies>
     <dependency>

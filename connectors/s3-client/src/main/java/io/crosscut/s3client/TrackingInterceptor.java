@@ -1,9 +1,11 @@
 package io.crosscut.s3client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyToken;
+import java.net.URLDecoder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,6 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.SdkRequest;
 import software.amazon.awssdk.core.SdkResponse;
@@ -55,6 +59,10 @@ final class TrackingInterceptor implements ExecutionInterceptor {
 
   private static final ExecutionAttribute<Call> CALL = new ExecutionAttribute<>("CrosscutCall");
   private static final String VERSION_HEADER = "x-amz-version-id";
+
+  /** The SDK has encoded a copy's source bucket, key and version id before any interceptor runs. */
+  private static final Pattern COPY_SOURCE =
+      Pattern.compile("/?([^/]+)/([^?]+)(?:\\?versionId=.*)?");
 
   /** Not modified, not found, a delete marker, a conflict, a failed condition, a bad range. */
   private static final Set<Integer> REVEALING_STATUS_CODES = Set.of(304, 404, 405, 409, 412, 416);
@@ -248,20 +256,18 @@ final class TrackingInterceptor implements ExecutionInterceptor {
 
   /** Records that {@code call}, if it is a copy, reads its source. */
   private void recordCopySource(Call call, @Nullable String copiedVersionId) {
-    if (call.findField("CopySource").isPresent()) {
-      // The deprecated form, which has the bucket, key and version in one encoded text.
-      call.context().recordOmission();
-    }
-    BucketNames names = call.findField("SourceBucket").map(buckets::get).orElse(null);
-    Optional<String> key = call.findField("SourceKey");
-    if (names == null || key.isEmpty()) {
+    Matcher source = COPY_SOURCE.matcher(call.findField("CopySource").orElse(""));
+    BucketNames names = source.matches() ? buckets.get(source.group(1)) : null;
+    if (names == null) {
       return;
     }
+    // In a path, a plus sign is not a space.
+    String key = URLDecoder.decode(source.group(2).replace("+", "%2B"), UTF_8);
     DependencyRecorder recorder = new DependencyRecorder(names, call.context(), journal);
     if (copiedVersionId == null) {
-      createLookup(call, recorder).recordKey(key.get());
+      createLookup(call, recorder).recordKey(key);
     } else {
-      recorder.recordReads(List.of(new VersionReference(key.get(), copiedVersionId, 0)));
+      recorder.recordReads(List.of(new VersionReference(key, copiedVersionId, 0)));
     }
   }
 

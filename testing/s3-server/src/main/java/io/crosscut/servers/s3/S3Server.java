@@ -11,10 +11,9 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -34,7 +33,7 @@ import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.services.sts.model.Credentials;
 
-/** MinIO on loopback: one node, or an erasure set of four or more that survives the loss of one. */
+/** One MinIO node on loopback. In a container, MinIO refuses a distributed setup on loopback. */
 public final class S3Server implements Closeable {
   public static final String REGION = "us-east-1";
 
@@ -47,39 +46,29 @@ public final class S3Server implements Closeable {
   private final AwsBasicCredentials rootCredentials =
       AwsBasicCredentials.create("root", UUID.randomUUID().toString());
   private final PortReservation ports = new PortReservation();
-  private final List<Address> addresses = new ArrayList<>();
-  private final Map<Integer, ServerProcess> processes = new HashMap<>();
+  private final Address address;
+  private @Nullable ServerProcess process;
 
-  private S3Server(Path directory, int nodeCount, boolean usesTls) throws IOException {
+  private S3Server(Path directory, boolean usesTls) throws IOException {
     this.directory = Files.createDirectories(directory).toAbsolutePath();
     executable = MINIO.findOrInstall();
-    for (int index = 0; index < nodeCount; index++) {
-      addresses.add(ports.allocateAddress());
-      Files.createDirectories(getDataDirectory(index));
-    }
+    address = ports.allocateAddress();
+    Files.createDirectories(getDataDirectory());
     Path certificateDirectory = Files.createDirectories(this.directory.resolve("certificates"));
     certificate =
-        usesTls
-            ? ServerCertificate.createCertificate(certificateDirectory, addresses.getFirst().host())
-            : null;
+        usesTls ? ServerCertificate.createCertificate(certificateDirectory, address.host()) : null;
     ServerUser.transferOwnership(this.directory);
   }
 
   /**
-   * Starts {@code nodeCount} nodes, and returns when each accepts requests.
+   * Returns a server that accepts requests.
    *
    * @param directory its parents must be searchable by {@link ServerUser}
    */
-  public static S3Server startServer(Path directory, int nodeCount, boolean usesTls)
-      throws IOException {
-    S3Server server = new S3Server(directory, nodeCount, usesTls);
+  public static S3Server startServer(Path directory, boolean usesTls) throws IOException {
+    S3Server server = new S3Server(directory, usesTls);
     try {
-      for (int index = 0; index < nodeCount; index++) {
-        server.launchNode(index);
-      }
-      for (int index = 0; index < nodeCount; index++) {
-        server.waitUntilReady(index);
-      }
+      server.restartServer();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -87,9 +76,8 @@ public final class S3Server implements Closeable {
     return server;
   }
 
-  public List<URI> listEndpoints() {
-    String scheme = certificate == null ? "http://" : "https://";
-    return addresses.stream().map(address -> URI.create(scheme + address)).toList();
+  public URI getEndpoint() {
+    return URI.create((certificate == null ? "http://" : "https://") + address);
   }
 
   public AwsCredentials getRootCredentials() {
@@ -101,33 +89,36 @@ public final class S3Server implements Closeable {
     return certificate == null ? null : certificate.file();
   }
 
-  public Path getDataDirectory(int nodeIndex) {
-    return directory.resolve("node-" + nodeIndex);
+  public Path getDataDirectory() {
+    return directory.resolve("data");
   }
 
-  /** Returns the process of a node, to kill or pause it. */
-  public ServerProcess getProcess(int nodeIndex) {
-    ServerProcess process = processes.get(nodeIndex);
-    if (process == null) {
-      throw new IllegalArgumentException("no node has index " + nodeIndex);
+  /** Returns the newest run, to kill or pause it. */
+  public ServerProcess getProcess() {
+    return Objects.requireNonNull(process);
+  }
+
+  /**
+   * Kills the server if it runs, starts it on the same data and port, and waits until it serves.
+   */
+  public void restartServer() throws IOException {
+    if (process != null) {
+      process.kill();
     }
-    return process;
-  }
-
-  /** Kills a node if it runs, and starts it on the same data directory and port. */
-  public void restartNode(int nodeIndex) throws IOException {
-    getProcess(nodeIndex).kill();
-    launchNode(nodeIndex);
-    waitUntilReady(nodeIndex);
+    process = ServerProcess.startServer("minio", createCommand(), directory.resolve("minio.log"));
+    try (S3Client client = createClientBuilder().build()) {
+      process.waitUntilReady(
+          () -> client.listBuckets().sdkHttpResponse().isSuccessful(), START_TIMEOUT);
+    }
   }
 
   /** Returns a builder with the root credentials, which reads nothing from the environment. */
-  public S3ClientBuilder createClientBuilder(int nodeIndex) {
-    return configureBuilder(S3Client.builder(), nodeIndex).forcePathStyle(true);
+  public S3ClientBuilder createClientBuilder() {
+    return configureBuilder(S3Client.builder()).forcePathStyle(true);
   }
 
   public void createVersionedBucket(String bucket) {
-    try (S3Client client = createClientBuilder(0).build()) {
+    try (S3Client client = createClientBuilder().build()) {
       client.createBucket(request -> request.bucket(bucket));
       client.putBucketVersioning(
           request ->
@@ -146,7 +137,7 @@ public final class S3Server implements Closeable {
           "Resource": ["arn:aws:s3:::%s", "arn:aws:s3:::%2$s/*"]}]}
         """
             .formatted(String.join("\", \"", actions), bucket);
-    try (StsClient client = configureBuilder(StsClient.builder(), 0).build()) {
+    try (StsClient client = configureBuilder(StsClient.builder()).build()) {
       Credentials credentials =
           client
               .assumeRole(request -> request.policy(policy).durationSeconds(86_400))
@@ -170,14 +161,14 @@ public final class S3Server implements Closeable {
 
   @Override
   public void close() throws IOException {
-    for (ServerProcess process : processes.values()) {
+    if (process != null) {
       process.close();
     }
     ports.close();
   }
 
   private <B extends AwsClientBuilder<B, ?> & AwsSyncClientBuilder<B, ?>> B configureBuilder(
-      B builder, int nodeIndex) {
+      B builder) {
     Apache5HttpClient.Builder httpClient =
         Apache5HttpClient.builder()
             .proxyConfiguration(
@@ -189,7 +180,7 @@ public final class S3Server implements Closeable {
       httpClient.tlsTrustManagersProvider(certificate::createTrustManagers);
     }
     return builder
-        .endpointOverride(listEndpoints().get(nodeIndex))
+        .endpointOverride(getEndpoint())
         .region(Region.of(REGION))
         .credentialsProvider(StaticCredentialsProvider.create(rootCredentials))
         // The mode "auto", which the environment can select, queries the instance metadata service.
@@ -199,21 +190,16 @@ public final class S3Server implements Closeable {
         .httpClientBuilder(httpClient);
   }
 
-  private void launchNode(int nodeIndex) throws IOException {
-    List<String> arguments =
-        new ArrayList<>(
+  private ProcessBuilder createCommand() {
+    ProcessBuilder command =
+        ServerUser.createCommand(
             List.of(
                 executable.toString(),
                 "server",
                 "--quiet",
-                "--address=" + addresses.get(nodeIndex),
-                "--certs-dir=" + directory.resolve("certificates")));
-    for (int index = 0; index < addresses.size(); index++) {
-      arguments.add(
-          (addresses.size() == 1 ? "" : listEndpoints().get(index).toString())
-              + getDataDirectory(index));
-    }
-    ProcessBuilder command = ServerUser.createCommand(arguments);
+                "--address=" + address,
+                "--certs-dir=" + directory.resolve("certificates"),
+                getDataDirectory().toString()));
     Map<String, String> environment = command.environment();
     environment.keySet().retainAll(List.of("PATH"));
     environment.put("HOME", directory.toString());
@@ -223,18 +209,8 @@ public final class S3Server implements Closeable {
     environment.put("MINIO_UPDATE", "off");
     environment.put("MINIO_CALLHOME_ENABLE", "off");
     environment.put("AWS_EC2_METADATA_DISABLED", "true");
-    // MinIO's setting for test machines: it allows drives on the root file system.
+    // MinIO's setting for test machines, which preallocates less memory.
     environment.put("MINIO_CI_CD", "on");
-    String name = "minio-" + nodeIndex;
-    processes.put(
-        nodeIndex, ServerProcess.startServer(name, command, directory.resolve(name + ".log")));
-  }
-
-  private void waitUntilReady(int nodeIndex) throws IOException {
-    try (S3Client client = createClientBuilder(nodeIndex).build()) {
-      getProcess(nodeIndex)
-          .waitUntilReady(
-              () -> client.listBuckets().sdkHttpResponse().isSuccessful(), START_TIMEOUT);
-    }
+    return command;
   }
 }

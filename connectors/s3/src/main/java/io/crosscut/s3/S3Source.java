@@ -1,0 +1,299 @@
+package io.crosscut.s3;
+
+import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.DependencyCursor;
+import io.crosscut.connector.external.ServerInspection;
+import io.crosscut.connector.source.BlobAccess;
+import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.s3.bucket.VersionListing;
+import io.crosscut.s3.cut.Coverage;
+import io.crosscut.s3.cut.MarkerBuilder;
+import io.crosscut.s3.cut.SnapshotListing;
+import io.crosscut.s3.cut.SourceConnection;
+import io.crosscut.s3.cut.VersionIndex;
+import io.crosscut.s3.log.MarkerLog;
+import io.crosscut.s3.log.MarkerNode;
+import io.crosscut.s3.log.MarkerNode.Link;
+import io.crosscut.s3.log.MarkerNode.Listing;
+import io.crosscut.s3.log.MarkerNode.Progress;
+import io.crosscut.s3.record.BlobStore;
+import io.crosscut.s3.record.BucketSnapshot;
+import io.crosscut.s3.record.RecordCursor;
+import io.crosscut.s3client.BucketNames;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A versioned bucket as one stream. A marker is a prefix of the clients' journal plus a set of
+ * versions, and a node of the marker topic records both. See journal/s3-markers.md.
+ */
+final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection {
+  private static final Duration CLOCK_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration CLOCK_TICK_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A typical size, to convert {@code maxBytes} to a number of nodes. */
+  private static final int NODE_BYTES = 16 << 10;
+
+  private final S3Config config;
+  private final BucketNames names;
+  private @Nullable SourceConnection connection;
+  private @Nullable BlobStore blobs;
+  private @Nullable MarkerBuilder builder;
+
+  /** Continues the newest snapshot, once a marker of its generation is requested. */
+  private @Nullable MarkerBuilder snapshotBuilder;
+
+  S3Source(S3Config config) {
+    this.config = config;
+    names = new BucketNames(config.bucket());
+  }
+
+  @Override
+  public boolean isReady() throws IOException {
+    var _ = getConnection();
+    return true;
+  }
+
+  /** The clients replace their own connections. This picks up rotated credentials. */
+  @Override
+  public void reconnect() throws IOException {
+    getConnection().bucket().reloadCredentials();
+  }
+
+  @Override
+  public boolean needsSnapshot() {
+    return true;
+  }
+
+  /**
+   * Reads the journal's end, and then waits for the next second of the server's clock. The snapshot
+   * has the versions before that second. So it has every version journaled before that end, and
+   * none that is written after this call, whose dependencies the first cut could lack.
+   */
+  @Override
+  public SourceSnapshot openSnapshot() throws IOException {
+    SourceConnection source = getConnection();
+    long journalId = source.journal().readJournalId();
+    long journalOffset = source.journal().readEndOffset();
+    long endSecond = awaitNextSecond(source);
+    long generation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    Listing listing = new Listing(endSecond - config.getMaxUploadS(), 0, 0);
+    Progress progress = new Progress(generation, journalId, journalOffset, endSecond, listing);
+    Link root =
+        source
+            .markers()
+            .appendNode(new MarkerNode(null, progress, List.of(), DependencyToken.EMPTY, 0));
+    VersionIndex index = new VersionIndex(listing.listedSecond(), endSecond);
+    SnapshotListing objects =
+        new SnapshotListing(source.bucket(), VersionListing.MAX_PAGE_SIZE, endSecond, index);
+    BucketSnapshot snapshot =
+        new BucketSnapshot(
+            source.bucket(),
+            objects,
+            S3Position.createPosition(root, progress).toMarker(0),
+            generation);
+    closeBuilder();
+    snapshotBuilder = new MarkerBuilder(source, root, progress, new Coverage(index, objects));
+    getBlobs().setSnapshot(snapshot);
+    return snapshot;
+  }
+
+  @Override
+  public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
+      throws IOException {
+    if (lastEpoch < firstEpoch) {
+      return List.of();
+    }
+    Link previousNode = getNode(previous);
+    MarkerBuilder current = selectBuilder(previousNode);
+    current.proposeMarker(previousNode, lastEpoch);
+    return LongStream.rangeClosed(firstEpoch, lastEpoch)
+        .mapToObj(epoch -> createMarker(current, epoch))
+        .toList();
+  }
+
+  @Override
+  public Set<Long> listStreamIds() {
+    return Set.of(names.objectStreamId(), names.journalStreamId());
+  }
+
+  @Override
+  public DependencyCursor openDependencyCursor(Marker start, Marker end) throws IOException {
+    MarkerLog markers = getConnection().markers();
+    Deque<Link> path = markers.findPath(getNode(start), getNode(end));
+    return (maxBytes, sink) -> {
+      for (int count = 0; count <= maxBytes / NODE_BYTES && !path.isEmpty(); count++) {
+        MarkerNode node = markers.readNode(path.removeFirst());
+        node.dependencies().dependencies().forEach(sink::acceptDependency);
+        for (int index = 0; index < node.untrackedCount(); index++) {
+          sink.acceptUntrackedWrite();
+        }
+      }
+      return path.isEmpty();
+    };
+  }
+
+  @Override
+  public MarkerExtension extendMarker(Marker proposed, List<ExternalDependency> required)
+      throws IOException {
+    MarkerBuilder current = selectBuilder(getNode(proposed));
+    List<ExternalDependency> missing = current.includeDependencies(required);
+    return new MarkerExtension(createMarker(current, proposed.epoch()), missing);
+  }
+
+  @Override
+  public ItemListing extendToAllItems(Marker proposed) throws IOException {
+    MarkerBuilder current = selectBuilder(getNode(proposed));
+    boolean isComplete = current.includeAllItems(proposed.epoch());
+    return new ItemListing(createMarker(current, proposed.epoch()), isComplete);
+  }
+
+  @Override
+  public Marker readTail() throws IOException {
+    return S3Position.createTail(getConnection().journal().readEndOffset()).toMarker(0);
+  }
+
+  @Override
+  public int comparePositions(Position left, Position right) {
+    return Long.compare(
+        S3Position.decodePosition(left).journalOffset(),
+        S3Position.decodePosition(right).journalOffset());
+  }
+
+  /**
+   * The topics hold no application data, so their loss is a {@link SourceTrimmedException}. Only
+   * the listing detects that the bucket has diverged.
+   */
+  @Override
+  public void verifyMarker(Marker marker) throws IOException {
+    S3Position position = S3Position.fromMarker(marker);
+    if (position.isTail()) {
+      if (getConnection().journal().readEndOffset() < position.journalOffset()) {
+        throw new SourceTrimmedException(
+            "topic '" + names.getJournalTopic() + "' has lost records");
+      }
+      return;
+    }
+    MarkerNode node = getConnection().markers().readNode(position.node());
+    if (builder != null && builder.getProgress().generation() == node.progress().generation()) {
+      builder.checkBucket();
+    }
+  }
+
+  @Override
+  public SourceCursor openCursor(@Nullable Marker marker) throws IOException {
+    return new RecordCursor(getConnection(), getNode(marker));
+  }
+
+  /** The topics' retention and the bucket's lifecycle rules bound the backlog. */
+  @Override
+  public void retainFrom(Marker marker) {}
+
+  @Override
+  public boolean readBlob(UUID blobId, long offset, ByteBuffer destination) throws IOException {
+    return getBlobs().readBlob(blobId, offset, destination);
+  }
+
+  @Override
+  public boolean verifiesChunks(UUID blobId) throws IOException {
+    return getBlobs().verifiesChunks(blobId);
+  }
+
+  @Override
+  public List<UUID> listObsoleteBlobs(List<BlobObject> objects) throws IOException {
+    return getBlobs().listObsoleteBlobs(objects);
+  }
+
+  @Override
+  public List<Finding> inspectServer() throws IOException {
+    getConnection().bucket().reloadCredentials();
+    return S3Inspection.inspectServer(getConnection());
+  }
+
+  @Override
+  public void close() {
+    closeBuilder();
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  private SourceConnection getConnection() throws IOException {
+    if (connection == null) {
+      connection = SourceConnection.openConnection(config);
+    }
+    return connection;
+  }
+
+  private BlobStore getBlobs() throws IOException {
+    if (blobs == null) {
+      blobs = new BlobStore(getConnection());
+    }
+    return blobs;
+  }
+
+  private MarkerBuilder selectBuilder(Link node) throws IOException {
+    if (builder != null && builder.canContinue(node)) {
+      return builder;
+    }
+    closeBuilder();
+    if (snapshotBuilder != null && snapshotBuilder.canContinue(node)) {
+      builder = snapshotBuilder;
+      snapshotBuilder = null;
+    } else {
+      Progress progress = getConnection().markers().readNode(node).progress();
+      VersionIndex index =
+          new VersionIndex(progress.listing().listedSecond(), progress.maxSecond());
+      builder = new MarkerBuilder(getConnection(), node, progress, new Coverage(index, null));
+    }
+    return builder;
+  }
+
+  private void closeBuilder() {
+    if (builder != null) {
+      builder.close();
+      builder = null;
+    }
+  }
+
+  private static Marker createMarker(MarkerBuilder builder, long epoch) {
+    return S3Position.createPosition(builder.getTip(), builder.getProgress()).toMarker(epoch);
+  }
+
+  private Link getNode(@Nullable Marker marker) throws SourceTrimmedException {
+    if (marker == null) {
+      throw new SourceTrimmedException("no log reproduces bucket '" + config.bucket() + "'");
+    }
+    return S3Position.fromMarker(marker).node();
+  }
+
+  private static long awaitNextSecond(SourceConnection source) throws IOException {
+    long startNanos = System.nanoTime();
+    long firstSecond = source.readServerSecond();
+    while (System.nanoTime() - startNanos < CLOCK_TICK_TIMEOUT.toNanos()) {
+      LockSupport.parkNanos(CLOCK_POLL_INTERVAL.toNanos());
+      long second = source.readServerSecond();
+      if (second > firstSecond) {
+        return second;
+      }
+    }
+    throw new IOException("the Date header of the S3 server does not advance");
+  }
+}

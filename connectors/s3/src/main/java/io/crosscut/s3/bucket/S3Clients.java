@@ -1,0 +1,133 @@
+package io.crosscut.s3.bucket;
+
+import io.crosscut.s3.S3Config;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.Profile;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/**
+ * Creates SDK clients from an {@code [[s3]]} table alone. They use none of the SDK's default
+ * providers, so they never query an instance metadata service or an environment's proxy.
+ */
+final class S3Clients {
+  private static final int MAX_CONNECTION_COUNT = 128;
+
+  private S3Clients() {}
+
+  /** Returns a client for each endpoint. */
+  static List<S3Client> createClients(
+      S3Config config, AwsCredentialsProvider credentials, Duration timeout) throws IOException {
+    Apache5HttpClient.Builder httpClient =
+        Apache5HttpClient.builder()
+            .maxConnections(MAX_CONNECTION_COUNT)
+            .connectionTimeout(timeout)
+            .connectionAcquisitionTimeout(timeout)
+            .socketTimeout(timeout)
+            .proxyConfiguration(
+                ProxyConfiguration.builder()
+                    .useEnvironmentVariableValues(false)
+                    .useSystemPropertyValues(false)
+                    .build());
+    if (config.caFile() != null) {
+      TrustManager[] trustManagers = readTrustManagers(config.caFile());
+      httpClient.tlsTrustManagersProvider(() -> trustManagers);
+    }
+    return config.endpoints().stream()
+        .map(
+            endpoint ->
+                S3Client.builder()
+                    .endpointOverride(URI.create(endpoint))
+                    .forcePathStyle(true)
+                    .region(Region.of(config.region()))
+                    .credentialsProvider(credentials)
+                    .defaultsMode(DefaultsMode.STANDARD)
+                    // Not every server accepts trailing checksums. Uploads send Content-MD5.
+                    .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                    .httpClientBuilder(httpClient)
+                    .overrideConfiguration(
+                        overrides ->
+                            overrides
+                                .defaultProfileFile(ProfileFile.aggregator().build())
+                                .retryStrategy(AwsRetryStrategy.doNotRetry())
+                                .addExecutionInterceptor(new ListingOrder()))
+                    .build())
+        .toList();
+  }
+
+  /** Reads only the static keys of the profile "default", and never quotes the file's content. */
+  static AwsCredentials readCredentials(Path file) throws IOException {
+    Map<String, String> properties;
+    try {
+      properties =
+          ProfileFile.builder()
+              .type(ProfileFile.Type.CREDENTIALS)
+              .content(Files.readString(file).replace("\uFEFF", ""))
+              .build()
+              .profile("default")
+              .map(Profile::properties)
+              .orElse(Map.of());
+    } catch (NoSuchFileException e) {
+      throw new IOException("credentials_file " + file + " does not exist", e);
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      properties = Map.of();
+    }
+    String keyId = properties.getOrDefault("aws_access_key_id", "");
+    String secret = properties.getOrDefault("aws_secret_access_key", "");
+    String sessionToken = properties.getOrDefault("aws_session_token", "");
+    if (keyId.isEmpty() || secret.isEmpty()) {
+      throw new IOException(
+          "credentials_file "
+              + file
+              + " needs a section [default] with aws_access_key_id and aws_secret_access_key");
+    }
+    return sessionToken.isEmpty()
+        ? AwsBasicCredentials.create(keyId, secret)
+        : AwsSessionCredentials.create(keyId, secret, sessionToken);
+  }
+
+  private static TrustManager[] readTrustManagers(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate certificate :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        store.setCertificateEntry("ca-" + store.size(), certificate);
+      }
+      if (store.size() == 0) {
+        throw new CertificateException("the file is empty");
+      }
+      TrustManagerFactory factory =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(store);
+      return factory.getTrustManagers();
+    } catch (GeneralSecurityException | NoSuchFileException e) {
+      throw new IOException("ca_file " + file + " is not a file of PEM certificates", e);
+    }
+  }
+}

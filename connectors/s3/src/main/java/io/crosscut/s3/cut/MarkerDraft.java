@@ -1,0 +1,193 @@
+package io.crosscut.s3.cut;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crosscut.externalclient.DependencyAccumulator;
+import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.s3.bucket.Bucket;
+import io.crosscut.s3.bucket.ObjectVersion;
+import io.crosscut.s3.cut.KeyResolver.Request;
+import io.crosscut.s3.cut.KeyResolver.Resolution;
+import io.crosscut.s3.log.Journal;
+import io.crosscut.s3.log.MarkerNode.Entry;
+import io.crosscut.s3client.BucketNames;
+import io.crosscut.s3client.JournalEntry;
+import io.crosscut.s3client.JournalEntry.Kind;
+import io.crosscut.s3client.VersionReference;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Collects what one step adds to a marker. It changes nothing, so a failed one is discarded. */
+final class MarkerDraft {
+  private static final int MAX_KEY_BYTES = 1024;
+
+  private record VersionName(String key, String versionId) {}
+
+  private final BucketNames names;
+  private final Coverage coverage;
+  private final Map<String, Request> requests = new TreeMap<>();
+  private final Set<VersionName> foundVersions = new HashSet<>();
+  private final List<Entry> entries = new ArrayList<>();
+  private final DependencyAccumulator dependencies = new DependencyAccumulator();
+  private int untrackedCount;
+
+  MarkerDraft(BucketNames names, Coverage coverage) {
+    this.names = names;
+    this.coverage = coverage;
+  }
+
+  /** A journaled version that the bucket lacks stays a dependency, so that the cut is flagged. */
+  void addJournalEntry(JournalEntry entry) {
+    addToken(entry.token());
+    if (entry.kind() == Kind.INTENT) {
+      return;
+    }
+    for (String itemId : entry.items()) {
+      VersionReference reference = VersionReference.parseItemId(itemId).orElse(null);
+      if (reference == null || itemId.getBytes(UTF_8).length > ItemDependency.MAX_ITEM_ID_BYTES) {
+        untrackedCount++;
+      } else {
+        dependencies.addDependency(new ItemDependency(names.objectStreamId(), itemId));
+        requireVersion(reference, entry.kind() == Kind.WRITE);
+      }
+    }
+  }
+
+  void requireVersion(VersionReference reference, boolean isJournaled) {
+    if (coverage.includesReference(reference)
+        || reference.key().getBytes(UTF_8).length > MAX_KEY_BYTES) {
+      return;
+    }
+    Request request = requests.computeIfAbsent(reference.key(), Request::new);
+    request.versionIds().add(reference.versionId());
+    if (isJournaled) {
+      request.journaledIds().add(reference.versionId());
+    }
+  }
+
+  /**
+   * Finds the required versions in the bucket, and their tokens.
+   *
+   * @param journalOffset the marker will include the journal up to here
+   */
+  void resolveVersions(Bucket bucket, Journal journal, long journalOffset) throws IOException {
+    Map<ObjectVersion, DependencyToken> metadataTokens = new HashMap<>();
+    List<Request> requestList = List.copyOf(requests.values());
+    List<Resolution> resolutions =
+        ParallelCalls.mapInParallel(
+            requestList, request -> KeyResolver.resolveKey(bucket, coverage, request));
+    for (int index = 0; index < requestList.size(); index++) {
+      Request request = requestList.get(index);
+      Resolution resolution = resolutions.get(index);
+      entries.addAll(resolution.entries());
+      metadataTokens.putAll(resolution.metadataTokens());
+      request.versionIds().stream()
+          .filter(versionId -> !resolution.missingIds().contains(versionId))
+          .forEach(versionId -> foundVersions.add(new VersionName(request.key(), versionId)));
+    }
+    if (!metadataTokens.isEmpty()) {
+      addUnjournaledTokens(metadataTokens, journal, journalOffset);
+    }
+  }
+
+  /** Returns whether the marker will include {@code item}, which is of the object stream. */
+  boolean includesItem(ItemDependency item) {
+    return VersionReference.parseItemId(item.itemId())
+        .filter(
+            reference ->
+                foundVersions.contains(new VersionName(reference.key(), reference.versionId()))
+                    || coverage.includesReference(reference))
+        .isPresent();
+  }
+
+  List<Entry> getEntries() {
+    return entries;
+  }
+
+  int getUntrackedCount() {
+    return untrackedCount;
+  }
+
+  /** Returns the dependencies, without those that a marker at {@code journalOffset} includes. */
+  List<ExternalDependency> listDependencies(long journalOffset) {
+    return dependencies.listDependencies().stream()
+        .filter(
+            dependency ->
+                switch (dependency) {
+                  case PositionDependency position ->
+                      position.streamId() != names.journalStreamId()
+                          || position.position() > journalOffset;
+                  case ItemDependency item ->
+                      item.streamId() != names.objectStreamId() || !includesItem(item);
+                })
+        .toList();
+  }
+
+  /**
+   * Adds the tokens of versions that join the cut ahead of their journal entries. An intent is
+   * acknowledged before its write starts, so it is below an end that is read after the version.
+   * Only its token is taken: the journal before it would pull in newer versions.
+   */
+  private void addUnjournaledTokens(
+      Map<ObjectVersion, DependencyToken> metadataTokens, Journal journal, long startOffset)
+      throws IOException {
+    Map<VersionName, DependencyToken> writeTokens = new HashMap<>();
+    Map<String, List<DependencyToken>> intentTokens = new HashMap<>();
+    metadataTokens.keySet().forEach(version -> intentTokens.put(version.key(), new ArrayList<>()));
+    long endOffset = journal.readEndOffset();
+    for (long offset = startOffset; offset < endOffset; ) {
+      offset =
+          journal.readEntries(
+              offset, endOffset, entry -> collectTokens(entry, writeTokens, intentTokens));
+    }
+    metadataTokens.forEach(
+        (version, metadataToken) -> {
+          DependencyToken writeToken =
+              writeTokens.get(new VersionName(version.key(), version.versionId()));
+          if (writeToken != null) {
+            addToken(writeToken);
+            return;
+          }
+          List<DependencyToken> intents = intentTokens.getOrDefault(version.key(), List.of());
+          metadataToken.dependencies().forEach(dependencies::addDependency);
+          intents.forEach(intent -> intent.dependencies().forEach(dependencies::addDependency));
+          boolean isTracked =
+              intents.isEmpty()
+                  ? metadataToken.isComplete()
+                  : intents.stream().allMatch(DependencyToken::isComplete);
+          untrackedCount += isTracked ? 0 : 1;
+        });
+  }
+
+  private static void collectTokens(
+      JournalEntry entry,
+      Map<VersionName, DependencyToken> writeTokens,
+      Map<String, List<DependencyToken>> intentTokens) {
+    for (String item : entry.items()) {
+      if (entry.kind() == Kind.INTENT && intentTokens.containsKey(item)) {
+        intentTokens.get(item).add(entry.token());
+      } else if (entry.kind() == Kind.WRITE) {
+        VersionReference.parseItemId(item)
+            .filter(reference -> intentTokens.containsKey(reference.key()))
+            .ifPresent(
+                reference ->
+                    writeTokens.put(
+                        new VersionName(reference.key(), reference.versionId()), entry.token()));
+      }
+    }
+  }
+
+  private void addToken(DependencyToken token) {
+    token.dependencies().forEach(dependencies::addDependency);
+    untrackedCount += token.isComplete() ? 0 : 1;
+  }
+}

@@ -1,0 +1,68 @@
+package io.crosscut.s3.log;
+
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.s3.log.TopicReader.Batch;
+import io.crosscut.s3client.JournalEntry;
+import io.crosscut.s3client.MetadataToken;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The topic to which a bucket's clients publish. For one thread. */
+public final class Journal {
+  private static final long ID_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Any client can publish a record that is no entry. It counts as one untracked write. */
+  private static final JournalEntry INVALID_ENTRY =
+      new JournalEntry(JournalEntry.Kind.INTENT, MetadataToken.UNKNOWN, List.of());
+
+  private final KafkaConnection kafka;
+  private final String topic;
+  private final TopicReader reader;
+  private long journalId;
+  private long idCheckNanos = System.nanoTime() - ID_CHECK_INTERVAL_NANOS;
+
+  public Journal(KafkaConnection kafka, String topic) throws IOException {
+    this.kafka = kafka;
+    this.topic = topic;
+    reader = kafka.openReader(topic);
+  }
+
+  /** Returns a number that changes when the topic is created again. */
+  public long readJournalId() throws IOException {
+    journalId = kafka.describeTopic(topic).topicId().getLeastSignificantBits();
+    idCheckNanos = System.nanoTime();
+    return journalId;
+  }
+
+  public long readEndOffset() throws IOException {
+    return reader.readEndOffset();
+  }
+
+  /** Throws {@link SourceTrimmedException} unless the journal continues {@code progress}. */
+  public long readEndOffset(MarkerNode.Progress progress) throws IOException {
+    boolean isIdStale = System.nanoTime() - idCheckNanos >= ID_CHECK_INTERVAL_NANOS;
+    if ((isIdStale || journalId != progress.journalId())
+        && readJournalId() != progress.journalId()) {
+      throw new SourceTrimmedException("topic '" + topic + "' was deleted and created again");
+    }
+    long endOffset = reader.readEndOffset();
+    if (endOffset < progress.journalOffset()) {
+      throw reader.describeLoss(endOffset);
+    }
+    return endOffset;
+  }
+
+  /** Passes the next entries to {@code consumer}, and returns the offset after them. */
+  public long readEntries(long startOffset, long endOffset, Consumer<JournalEntry> consumer)
+      throws IOException {
+    Batch batch = reader.readBatch(startOffset, endOffset);
+    batch
+        .records()
+        .forEach(
+            record ->
+                consumer.accept(JournalEntry.decodeEntry(record.value()).orElse(INVALID_ENTRY)));
+    return batch.endOffset();
+  }
+}

@@ -1,0 +1,165 @@
+package io.crosscut.s3.log;
+
+import io.crosscut.platform.Address;
+import io.crosscut.s3.S3Config;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** The clients of the Kafka cluster that has a bucket's two topics. */
+public final class KafkaConnection implements Closeable {
+  private final Properties sharedProperties = new Properties();
+  private final Duration timeout;
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final Admin admin;
+  private final Producer<byte[], byte[]> producer;
+
+  public KafkaConnection(S3Config config) throws IOException {
+    timeout = config.getRequestTimeout();
+    if (config.journalPropertiesFile() != null) {
+      sharedProperties.load(
+          new StringReader(Files.readString(config.journalPropertiesFile()).replace("\uFEFF", "")));
+    }
+    sharedProperties.put(
+        "bootstrap.servers",
+        config.journalServers().stream().map(Address::toString).collect(Collectors.joining(",")));
+    sharedProperties.put("enable.metrics.push", "false");
+    sharedProperties.put("request.timeout.ms", Long.toString(timeout.toMillis()));
+    try {
+      Admin newAdmin =
+          Admin.create(createProperties("default.api.timeout.ms=" + timeout.toMillis()));
+      closeActions.push(() -> newAdmin.close(Duration.ZERO));
+      admin = newAdmin;
+      Producer<byte[], byte[]> newProducer =
+          new KafkaProducer<>(
+              createProperties(
+                  "acks=all",
+                  "linger.ms=0",
+                  // A duplicate record is harmless, because nothing refers to it.
+                  "enable.idempotence=false",
+                  "max.block.ms=" + timeout.toMillis(),
+                  "delivery.timeout.ms=" + timeout.toMillis()),
+              new ByteArraySerializer(),
+              new ByteArraySerializer());
+      closeActions.push(() -> newProducer.close(Duration.ZERO));
+      producer = newProducer;
+    } catch (KafkaException e) {
+      close();
+      throw describeInvalidSettings(e);
+    }
+  }
+
+  /** Returns a reader of partition 0 of {@code topic}, which is closed with this connection. */
+  public TopicReader openReader(String topic) throws IOException {
+    try {
+      KafkaConsumer<byte[], byte[]> consumer =
+          new KafkaConsumer<>(
+              createProperties(
+                  "auto.offset.reset=none",
+                  "enable.auto.commit=false",
+                  "allow.auto.create.topics=false",
+                  // A reader polls only for records that exist. A waiting fetch would delay the
+                  // next request on its connection.
+                  "fetch.max.wait.ms=0",
+                  "default.api.timeout.ms=" + timeout.toMillis()),
+              new ByteArrayDeserializer(),
+              new ByteArrayDeserializer());
+      TopicReader reader = new TopicReader(consumer, topic, timeout);
+      closeActions.push(
+          () -> {
+            synchronized (reader) {
+              consumer.close(CloseOptions.timeout(Duration.ZERO));
+            }
+          });
+      return reader;
+    } catch (KafkaException e) {
+      throw describeInvalidSettings(e);
+    }
+  }
+
+  /** Appends to partition 0, and returns the offset once all in-sync replicas have the record. */
+  long appendRecord(String topic, byte[] value) throws IOException {
+    try {
+      return awaitReply(
+              "write to topic '" + topic + "'",
+              producer.send(new ProducerRecord<>(topic, 0, null, value)))
+          .offset();
+    } catch (KafkaException e) {
+      throw new IOException("cannot write to topic '" + topic + "': " + e.getMessage(), e);
+    }
+  }
+
+  public Admin getAdmin() {
+    return admin;
+  }
+
+  public TopicDescription describeTopic(String topic) throws IOException {
+    return awaitReply(
+            "describe topic '" + topic + "'", admin.describeTopics(List.of(topic)).allTopicNames())
+        .values()
+        .iterator()
+        .next();
+  }
+
+  /** Throws an {@link IOException} whose cause is Kafka's exception. */
+  public <T> T awaitReply(String action, Future<T> reply) throws IOException {
+    try {
+      return reply.get(2 * timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException("cannot " + action + ": " + e.getCause(), e.getCause());
+    } catch (TimeoutException e) {
+      throw new IOException("cannot " + action + ": no reply from journal_servers", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while trying to " + action);
+    }
+  }
+
+  @Override
+  public void close() {
+    while (!closeActions.isEmpty()) {
+      closeActions.pop().run();
+    }
+  }
+
+  private Properties createProperties(String... assignments) {
+    Properties properties = new Properties();
+    properties.putAll(sharedProperties);
+    for (String assignment : assignments) {
+      String[] parts = assignment.split("=", 2);
+      properties.put(parts[0], parts[1]);
+    }
+    return properties;
+  }
+
+  /** Omits Kafka's message and the cause, which can quote a password. */
+  private static IOException describeInvalidSettings(KafkaException failure) {
+    Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+    return new IOException(
+        "the Kafka client refuses journal_servers or journal_properties_file with a "
+            + cause.getClass().getSimpleName()
+            + "; check the host names, and the file's security settings");
+  }
+}

@@ -1,0 +1,117 @@
+package io.crosscut.s3.log;
+
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.platform.codec.Hashes;
+import io.crosscut.s3.log.MarkerNode.Link;
+import io.crosscut.s3.log.TopicReader.Batch;
+import io.crosscut.s3.log.TopicReader.TopicRecord;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** The marker topic, with a cache from which an agent that is caught up reads. Thread-safe. */
+public final class MarkerLog {
+  private static final long MAX_CACHE_BYTES = 32 << 20;
+
+  /** A cache miss also reads the neighbours, because readers walk paths in both directions. */
+  private static final int BLOCK_RECORD_COUNT = 64;
+
+  private final KafkaConnection kafka;
+  private final String topic;
+  private final TopicReader reader;
+
+  /** Values by offset, from the least recently used. */
+  private final SequencedMap<Long, byte[]> cache = new LinkedHashMap<>(16, 0.75f, true);
+
+  private long cacheBytes;
+
+  public MarkerLog(KafkaConnection kafka, String topic) throws IOException {
+    this.kafka = kafka;
+    this.topic = topic;
+    reader = kafka.openReader(topic);
+  }
+
+  public Link appendNode(MarkerNode node) throws IOException {
+    byte[] value = node.encodeNode();
+    long offset = kafka.appendRecord(topic, value);
+    cacheValue(offset, value);
+    return new Link(offset, computeHash(value));
+  }
+
+  /** Throws {@link SourceTrimmedException} if the topic has no such node. */
+  public MarkerNode readNode(Link link) throws IOException {
+    byte[] value = readValue(link.offset());
+    if (computeHash(value) != link.hash()) {
+      // The cached value may be from before the topic was truncated or created again.
+      value = fetchValue(link.offset());
+    }
+    if (computeHash(value) != link.hash()) {
+      throw reader.describeLoss(link.offset());
+    }
+    return MarkerNode.decodeNode(value);
+  }
+
+  /** Reads a node whose link an earlier call has verified. */
+  public MarkerNode readNode(long offset) throws IOException {
+    return MarkerNode.decodeNode(readValue(offset));
+  }
+
+  /** Returns the nodes after {@code start} up to {@code end}, which must descend from it. */
+  public Deque<Link> findPath(Link start, Link end) throws IOException {
+    Deque<Link> path = new ArrayDeque<>();
+    Link link = end;
+    while (link != null && link.offset() > start.offset()) {
+      path.addFirst(link);
+      link = readNode(link).parent();
+    }
+    if (!start.equals(link)) {
+      throw new IOException(
+          "the marker at offset %d of topic '%s' does not descend from the one at offset %d"
+              .formatted(end.offset(), topic, start.offset()));
+    }
+    return path;
+  }
+
+  private byte[] readValue(long offset) throws IOException {
+    byte[] value;
+    synchronized (this) {
+      value = cache.get(offset);
+    }
+    return value == null ? fetchValue(offset) : value;
+  }
+
+  private byte[] fetchValue(long offset) throws IOException {
+    long blockStart = offset - offset % BLOCK_RECORD_COUNT;
+    long nextOffset = Math.max(blockStart, reader.readStartOffset());
+    long endOffset = Math.min(blockStart + BLOCK_RECORD_COUNT, reader.readEndOffset());
+    byte[] result = null;
+    while (nextOffset < endOffset) {
+      Batch batch = reader.readBatch(nextOffset, endOffset);
+      for (TopicRecord record : batch.records()) {
+        cacheValue(record.offset(), record.value());
+        if (record.offset() == offset) {
+          result = record.value();
+        }
+      }
+      nextOffset = batch.endOffset();
+    }
+    if (result == null) {
+      throw reader.describeLoss(offset);
+    }
+    return result;
+  }
+
+  private synchronized void cacheValue(long offset, byte[] value) {
+    byte[] replaced = cache.put(offset, value);
+    cacheBytes += value.length - (replaced == null ? 0 : replaced.length);
+    while (cacheBytes > MAX_CACHE_BYTES) {
+      cacheBytes -= cache.pollFirstEntry().getValue().length;
+    }
+  }
+
+  private static long computeHash(byte[] value) {
+    return Hashes.computeHash(value, 0, value.length);
+  }
+}
