@@ -16,6 +16,7 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | Life cycle | [generations](generations.md), [compaction](compaction.md), [compaction-pacing](compaction-pacing.md), [tight-disks](tight-disks.md), [compaction-throughput](compaction-throughput.md), [seeding-speed](seeding-speed.md), [verify-speed](verify-speed.md), [source-trimming](source-trimming.md), [catalog-time](catalog-time.md), [topology-changes](topology-changes.md) |
 | Restore and failover | [restore-resume](restore-resume.md), [restore-speed](restore-speed.md), [restore-redesign](restore-redesign.md), [restore-at-20-gb](restore-at-20-gb.md), [promotion](promotion.md), [old-source-disks](old-source-disks.md) |
 | Operations | [monitoring](monitoring.md), [drills-and-stranded-writes](drills-and-stranded-writes.md), [saved-tokens](saved-tokens.md), [write-proofs](write-proofs.md), [client-evidence](client-evidence.md), [packaging](packaging.md), [operator-slips](operator-slips.md), [closed-cut-holds](closed-cut-holds.md), [cut-reports](cut-reports.md) |
+| External sources | [closure-rounds](closure-rounds.md), [dependency-token](dependency-token.md) |
 | PostgreSQL | [postgres-wrapper](postgres-wrapper.md), [postgres-markers](postgres-markers.md), [postgres-snapshots](postgres-snapshots.md), [postgres-expiry](postgres-expiry.md) |
 | Kafka | [kafka-cuts](kafka-cuts.md), [kafka-restore](kafka-restore.md) |
 | Code | [module-layout](module-layout.md), [explicit-states](explicit-states.md), [connector-api](connector-api.md) |

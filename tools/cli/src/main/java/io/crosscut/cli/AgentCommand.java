@@ -6,6 +6,7 @@ import io.crosscut.agent.spare.AgentWatchdog;
 import io.crosscut.agent.spare.SpareWarmUp;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.external.CutClosure;
 import io.crosscut.connector.source.Source;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.platform.Clock;
@@ -29,6 +30,9 @@ final class AgentCommand extends NodeCommand {
     AtomicReference<ClusterConfig> newestConfig = new AtomicReference<>(config);
     Source source =
         Connectors.getByConfig(table).createSource(newestConfig::get, table.name(), clock, disk);
+    if (source instanceof CutClosure) {
+      SourceKinds.requireOneKind(config);
+    }
     HostIdentity host = HostIdentity.readIdentity(Path.of("/"));
     return runEventLoop(
         clock,

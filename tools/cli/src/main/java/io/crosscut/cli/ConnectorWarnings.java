@@ -15,6 +15,7 @@ final class ConnectorWarnings {
   private ConnectorWarnings() {}
 
   static List<String> listWarnings(ClusterConfig config) {
+    SourceKinds.requireOneKind(config);
     List<String> warnings = new ArrayList<>();
     for (SourceConfig table : config.sources()) {
       try {

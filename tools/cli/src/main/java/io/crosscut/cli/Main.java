@@ -72,6 +72,7 @@ public final class Main {
           InitCommand.class,
           CertificatesCommand.class,
           ConfigCommand.class,
+          DoctorCommand.class,
           CompletionCommand.class,
           CoordinatorCommand.class,
           AgentCommand.class,

@@ -40,6 +40,7 @@ final class ExternalRun {
     PARTITION,
     LINK_OUTAGE,
     UNREACHABLE_SERVER,
+    FAILED_CALLS,
     EXPIRED_LOG,
     COORDINATOR_DISK_LOSS,
     UNTRACKED_WRITE,
@@ -231,7 +232,11 @@ final class ExternalRun {
               () -> simulation.getNetwork().partition(primaryHosts, STANDBYS),
               simulation.getNetwork()::healAll);
       case UNREACHABLE_SERVER ->
-          applyFault(() -> server.isUnreachable = true, () -> server.isUnreachable = false);
+          applyFault(() -> server.failsCall = () -> true, () -> server.failsCall = () -> false);
+      case FAILED_CALLS ->
+          applyFault(
+              () -> server.failsCall = () -> random.nextInt(10) == 0,
+              () -> server.failsCall = () -> false);
       case EXPIRED_LOG -> server.firstRetainedIndex = server.log.size();
       case COORDINATOR_DISK_LOSS -> {
         List<SimulatedNode> coordinators = nodes.subList(0, COORDINATORS.size());

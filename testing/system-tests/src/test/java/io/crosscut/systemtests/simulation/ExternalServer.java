@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +36,8 @@ final class ExternalServer {
   final Map<Long, Integer> logIndexesById = new LinkedHashMap<>();
   final SequencedMap<Long, ExternalWrite> writesById = new LinkedHashMap<>();
 
-  /** Makes every call of an agent fail. Clients still reach the server. */
-  boolean isUnreachable;
+  /** Decides whether an agent's call fails. Clients still reach the server. */
+  BooleanSupplier failsCall = () -> false;
 
   /** The log before this index has expired. */
   int firstRetainedIndex;

@@ -234,7 +234,7 @@ final class ExternalSource implements Source, CutClosure {
   }
 
   private void requireReachable() throws IOException {
-    if (server.isUnreachable) {
+    if (server.failsCall.getAsBoolean()) {
       throw new IOException(server + " is unreachable");
     }
   }
