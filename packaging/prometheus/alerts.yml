@@ -27,6 +27,14 @@ groups:
           summary: "New cuts may not be causally closed, so they confirm no wait"
           runbook: docs/runbook.md#crosscutcutsflagged
 
+      - alert: CrosscutWritesLost
+        expr: max by (cluster_id) (crosscut_loss_alerts) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Production has lost acknowledged writes, or a copy of a source has accepted some"
+          runbook: docs/runbook.md#crosscutwriteslost
+
       - alert: CrosscutCutsLost
         expr: max by (cluster_id) (crosscut_lost_ranges) > 0
         for: 1m

@@ -197,6 +197,21 @@ tests:
           - { value: 1, labels: '{alertname="CrosscutNodeNotWorking", cluster_id="a", member="n"}' }
           - { value: 1, labels: '{alertname="CrosscutGroupWithoutQuorum", cluster_id="a", group="2"}' }
 
+  - name: a report of lost writes fires until it is acknowledged
+    interval: 1m
+    input_series:
+      - *node_ready
+      - series: 'crosscut_loss_alerts{cluster_id="a", node="n"}'
+        values: 0 2 2 2 0
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 3m
+        exp_samples:
+          - { value: 1, labels: '{alertname="CrosscutWritesLost", cluster_id="a"}' }
+      - expr: *firing_alerts
+        eval_time: 4m
+        exp_samples: []
+
   - name: flagged cuts fire until they are acknowledged
     interval: 1m
     input_series:

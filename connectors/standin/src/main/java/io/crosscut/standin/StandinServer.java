@@ -142,7 +142,7 @@ public final class StandinServer implements Closeable {
         "standin-evidence",
         EVIDENCE_INTERVAL_MS,
         () -> {
-          evidence.checkForwardedProofs();
+          evidence.repairLostWritesFile();
           evidence.storeSavedEpoch();
         });
     resources.add(

@@ -16,7 +16,6 @@ import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MarkerProgressStore;
 import io.crosscut.connector.source.Position;
-import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.Sealing;
 import io.crosscut.connector.source.ServiceHeartbeat;
@@ -338,11 +337,6 @@ public final class StandinSource
   @Override
   public void raiseClosedEpoch(long epoch) {
     getLog().raiseSavedEpoch(epoch);
-  }
-
-  @Override
-  public void forwardProofs(List<Proof> proofs) throws IOException {
-    getLog().forwardProofs(config.get().clusterId(), config.get().getTimeline(), proofs);
   }
 
   @Override

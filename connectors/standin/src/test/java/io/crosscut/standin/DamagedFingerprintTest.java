@@ -62,10 +62,7 @@ final class DamagedFingerprintTest {
 
     damageFingerprint(token);
 
-    assertThat(presentToken(token))
-        .as("losses of a service that has every row")
-        .singleElement()
-        .matches(LostWrites::isUnconfirmed);
+    assertThat(presentToken(token)).as("losses of a service that has every row").isEmpty();
   }
 
   @Test
@@ -98,13 +95,11 @@ final class DamagedFingerprintTest {
 
   @Test
   void archivedFingerprintRevealsALoss() throws Exception {
-    assertThat(presentToken(loseRowAndTrimLog()))
-        .singleElement()
-        .matches(loss -> !loss.isUnconfirmed());
+    assertThat(presentToken(loseRowAndTrimLog())).hasSize(1);
   }
 
   @Test
-  void proofWithoutAnArchivedFingerprintIsLeftToTheStandbys() throws Exception {
+  void proofWithoutAnArchivedFingerprintReportsNoLoss() throws Exception {
     String token = loseRowAndTrimLog();
     cluster.stopServer(NAME);
     Path archive = dataDirectory.resolve("fingerprints");
@@ -118,8 +113,7 @@ final class DamagedFingerprintTest {
     assertThat(presentToken(token))
         .as("losses of a service that lacks the row")
         .filteredOn(loss -> loss.position() == getProof(token).position())
-        .singleElement()
-        .matches(LostWrites::isUnconfirmed);
+        .isEmpty();
   }
 
   private void damageFingerprint(String token) throws IOException {

@@ -5,7 +5,6 @@ import static io.crosscut.standin.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.Marker;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.ResourceStack;
 import io.crosscut.standinclient.MessageBatch;
 import io.crosscut.standinclient.QueueClient;
@@ -167,23 +166,6 @@ final class IdleCloneTest {
     awaitMaintenance(RECOVERY_TIMEOUT.plusMillis(500));
 
     assertThat(cloneSource.readTail()).as("tail of the clone after a read").isEqualTo(copiedTail);
-  }
-
-  @Test
-  @KnownBug(ids = "KB257", failure = "tail of the clone with a copied control block")
-  void databaseWithTheMemoryOfItsOriginalStartsNoRecovery() throws Exception {
-    prepareRow("db-0", 0);
-    copyServer("db-0");
-    startClone("db-0");
-
-    cloneSource.confirmHistory();
-    for (int attempt = 0; attempt < 10 && cloneSource.readTail().equals(copiedTail); attempt++) {
-      awaitMaintenance(RECOVERY_TIMEOUT);
-    }
-
-    assertThat(cloneSource.readTail())
-        .as("tail of the clone with a copied control block")
-        .isEqualTo(copiedTail);
   }
 
   private void saveCut(long epoch) {

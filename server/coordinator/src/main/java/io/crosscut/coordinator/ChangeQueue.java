@@ -10,11 +10,15 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.message.TopologyProtocol.ChangeDeferred;
 import io.crosscut.protocol.message.TopologyProtocol.ChangeRefused;
+import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
-import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
+import io.crosscut.protocol.topology.TopologyChange.FlagCuts;
+import io.crosscut.protocol.topology.TopologyChange.RaiseAlert;
+import io.crosscut.protocol.topology.TopologyChange.ReportUnclosedCuts;
 import io.crosscut.protocol.topology.TopologyChange.SourceChange;
 import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
 import java.util.IdentityHashMap;
@@ -22,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,12 +96,11 @@ final class ChangeQueue {
         // This kind of break flags this timeline's cuts and ends no generation.
         topology =
             topology.applyChange(
-                new ReportCopy(
+                new FlagCuts(
                     agent.source(),
                     generation,
                     previous.sources().isEmpty() ? 0 : epoch - 1,
-                    detail,
-                    0),
+                    detail),
                 timeline,
                 epoch);
       }
@@ -125,7 +129,10 @@ final class ChangeQueue {
         Math.min(
             checkSize("the topology", changed.listCurrentSources(), MAX_TIMELINE_BYTES),
             checkSize("the topology of all timelines", changed.sources(), MAX_TOPOLOGY_BYTES));
-    if (request.change instanceof StartGeneration || request.change instanceof ReportCopy) {
+    if (request.change instanceof StartGeneration
+        || request.change instanceof FlagCuts
+        || request.change instanceof ReportUnclosedCuts
+        || request.change instanceof RaiseAlert) {
       String source = ((SourceChange) request.change).source();
       checkEventQuota(getSource(topology, source), getSource(changed, source), freeBytes);
     }
@@ -179,7 +186,7 @@ final class ChangeQueue {
   }
 
   private static int countEvents(SourceHistory source) {
-    return source.generations().size() + source.breaks().size();
+    return source.generations().size() + source.breaks().size() + source.alerts().size();
   }
 
   private SourceHistory getSource(Topology topology, String source) {
@@ -187,8 +194,11 @@ final class ChangeQueue {
   }
 
   private long countDetailCharacters(Topology topology, String source) {
-    return getSource(topology, source).breaks().stream()
-        .mapToLong(historyBreak -> historyBreak.detail().length())
+    SourceHistory history = getSource(topology, source);
+    return Stream.concat(
+            history.breaks().stream().map(HistoryBreak::detail),
+            history.alerts().stream().map(LossAlert::detail))
+        .mapToLong(String::length)
         .sum();
   }
 

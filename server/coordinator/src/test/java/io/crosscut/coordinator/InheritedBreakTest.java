@@ -7,7 +7,7 @@ import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.topology.Topology;
-import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
+import io.crosscut.protocol.topology.TopologyChange.FlagCuts;
 import io.crosscut.simulation.SimulatedClusters;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,7 +29,7 @@ final class InheritedBreakTest {
 
   @Test
   void committedBreakIsNotDuplicated() {
-    Topology broken = previous.applyChange(new ReportCopy("source-0", 1, 10, "a loss", 0), 1, 20);
+    Topology broken = previous.applyChange(new FlagCuts("source-0", 1, 10, "a loss"), 1, 20);
 
     assertThat(startSecondTimeline(broken).listBreaks(FIRST_EPOCH))
         .hasSize(1)

@@ -16,8 +16,8 @@ import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.topology.TopologyChange.FlagCuts;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
-import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.simulation.ConfigTrees;
@@ -112,8 +112,7 @@ class ReplicatedTopologyTest {
   @Test
   void agentCannotFillTheTopologyWithBreaks() {
     for (int index = 0; index < 8; index++) {
-      agent.feed.sendChange(
-          new ReportCopy(getSource("agent-0"), 1, 1, index + "x".repeat(100_000), 0));
+      agent.feed.sendChange(new FlagCuts(getSource("agent-0"), 1, 1, index + "x".repeat(100_000)));
     }
     cluster.runUntilEpochsOpen(20);
 

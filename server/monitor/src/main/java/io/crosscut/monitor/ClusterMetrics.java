@@ -80,6 +80,10 @@ final class ClusterMetrics {
           "crosscut_cuts_flagged",
           "Whether new cuts are flagged, and so confirm no wait",
           restorable.firstFlaggedEpoch() != null);
+      meters.addGauge(
+          "crosscut_loss_alerts",
+          "Reports of lost writes that no operator has acknowledged",
+          restorable.alerts().size());
     }
     meters.addGauge(
         "crosscut_held_cuts", "Cuts exempt from expiry", restorable.heldEpochs().size());

@@ -8,8 +8,10 @@ import io.crosscut.admin.ClusterStatus.FailedProcess;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.admin.ClusterStatus.PromotionStatus;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
+import io.crosscut.admin.CutCaveats;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
+import io.crosscut.protocol.topology.LossAlert;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -122,6 +124,14 @@ record Notice(Severity severity, String label, String text) {
                   + firstFlaggedEpoch
                   + " on may not be causally closed, because a source lost acknowledged writes;"
                   + " once its data is repaired, run 'crosscut acknowledge'"));
+    }
+    for (LossAlert alert : status.restorable().alerts()) {
+      notices.add(
+          new Notice(
+              Severity.WARNING,
+              "Alert",
+              CutCaveats.describeAlert(alert)
+                  + "; once they are repeated or given up, run 'crosscut acknowledge'"));
     }
     notices.addAll(RetentionText.listNotices(status.retention()));
     if (!status.seeding().isEmpty()) {

@@ -37,7 +37,6 @@ import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionReply;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
 import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
-import io.crosscut.protocol.message.EvidenceProtocol.ShareLosses;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
 import io.crosscut.protocol.message.GroupProtocol.ListSequences;
 import io.crosscut.protocol.message.GroupProtocol.SequenceList;
@@ -61,6 +60,7 @@ import io.crosscut.protocol.message.WriterProtocol.WitnessMarker;
 import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.session.RefusalException;
 import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.writer.WriterRegistry;
 import io.crosscut.standby.catalog.CatalogService;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.DeferredDeletionDisk;
@@ -70,9 +70,9 @@ import io.crosscut.standby.coordination.CoordinatorService;
 import io.crosscut.standby.cut.CatalogLinks;
 import io.crosscut.standby.cut.GroupService;
 import io.crosscut.standby.dependency.DependencyChecker;
+import io.crosscut.standby.divergence.AlertService;
 import io.crosscut.standby.divergence.ClosedCutTracker;
-import io.crosscut.standby.divergence.EvidenceService;
-import io.crosscut.standby.divergence.UnreportedBreaks;
+import io.crosscut.standby.divergence.EndedTimelineSessions;
 import io.crosscut.standby.ingest.AgentService;
 import io.crosscut.standby.ingest.LinkScheduler;
 import io.crosscut.standby.ingest.StoreWriter;
@@ -107,7 +107,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,7 +128,8 @@ public final class Standby {
   private final DiskBudget budget;
   private final Scrubber scrubber;
   private final ReadService readService;
-  private final EvidenceService evidence;
+  private final AlertService alerts;
+  private final EndedTimelineSessions endedTimelines;
   private final Repairer repairer;
   private final BackupIdFile backupIdFile;
   private final PeerAdmission admission;
@@ -179,14 +179,15 @@ public final class Standby {
     reserve.startRefills(platform.loop(), budget::getUsedBytes);
     scrubber = new Scrubber(platform, layout, writer);
     readService = new ReadService(platform, layout, writer, scrubber);
-    evidence =
-        new EvidenceService(
+    alerts =
+        new AlertService(
             platform,
             config.clusterId(),
             self.dataDirectory(),
             writer,
             readService,
-            this::sendLossReport);
+            this::getWriters);
+    endedTimelines = new EndedTimelineSessions(writer, readService, alerts);
     PeerBases peerBases =
         new PeerBases(
             platform.loop(),
@@ -217,17 +218,12 @@ public final class Standby {
             self.name(),
             writer,
             gate,
-            this::pollClaimedBreaks,
+            alerts::listOwnAlerts,
             this::createExpiryCheckResult,
             this::sendLossReport);
     expiryChecker =
         new ExpiryChecker(
-            platform,
-            layout,
-            writer,
-            compactor,
-            this::listExpiryChecks,
-            losses::publishClaimedBreaks);
+            platform, layout, writer, compactor, this::listExpiryChecks, losses::publishChanges);
     LostHolds lostHolds = new LostHolds(writer, losses, repairer, compactor);
     platform.loop().scheduleRepeatedly(LostHolds.INTERVAL_NANOS, lostHolds::updateLostBases);
     FloorSelector floorSelector = new FloorSelector(platform.clock(), writer, losses);
@@ -259,7 +255,7 @@ public final class Standby {
             gate,
             budget,
             readService,
-            evidence,
+            alerts,
             scheduler,
             losses,
             witnessedMarkers,
@@ -277,14 +273,7 @@ public final class Standby {
             self,
             hello,
             new StandbyCatalogHost(
-                writer,
-                gate,
-                compactor,
-                agents,
-                groups,
-                losses,
-                evidence.getLosses(),
-                floorSelector));
+                writer, gate, compactor, agents, groups, losses, alerts, floorSelector));
     backupIdFile.bindDirectory(catalog.getLogGroupId());
     reportService =
         new ReportService(
@@ -300,6 +289,7 @@ public final class Standby {
             compactor,
             catalog,
             losses,
+            alerts,
             peers.values());
     config
         .listPeers(self)
@@ -402,7 +392,7 @@ public final class Standby {
     }
   }
 
-  /** Returns whether each other group with a share of the newest cut has sent its breaks. */
+  /** Returns whether each other group with a share of the newest cut has sent its alerts. */
   private boolean hasReportsOfOtherGroups() {
     long savedEpoch = writer.getDurableState().getWatermark().epoch();
     Set<Integer> reportingGroups = losses.listReportsByGroup().keySet();
@@ -423,12 +413,8 @@ public final class Standby {
         peerName, reporter -> !requireNonNull(peers.get(reporter)).isUnresponsive());
   }
 
-  private UnreportedBreaks.ClaimedBreaks pollClaimedBreaks() {
-    UnreportedBreaks.ClaimedBreaks claimed = agents.getUnreportedBreaks().pollBreaks();
-    return new UnreportedBreaks.ClaimedBreaks(
-        Stream.concat(claimed.overdue().stream(), evidence.getLosses().listBreaks().stream())
-            .toList(),
-        claimed.pending());
+  private WriterRegistry getWriters() {
+    return agents.getWriters();
   }
 
   private List<ExpiryCheck> listExpiryChecks() {
@@ -463,7 +449,7 @@ public final class Standby {
     }
     if (remote.role() == Role.AGENT || remote.role() == Role.COORDINATOR) {
       Acceptor.requireTimeline(
-          remote, writer.getTimeline(), evidence.openRefusedSession(remote, connection));
+          remote, writer.getTimeline(), endedTimelines.openRefusedSession(remote, connection));
       if (!gate.hasPeerState() && writer.hasTimeline()) {
         // The markers in a directory of another backup would show a break.
         return Optional.of(new DeferredSession(loop, connection, gate::hasPeerState));
@@ -646,8 +632,10 @@ public final class Standby {
                 && !request.needsForwarding() ->
             catalog.handleOperatorMessage(request, connection);
         case RepairRequest request -> readService.scheduleRepairRead(connection, request);
-        case ShareLosses shared -> evidence.getLosses().acceptLosses(shared.losses());
-        case MissingCuts report -> losses.acceptReport(name, report);
+        case MissingCuts report -> {
+          alerts.acceptReport(report);
+          losses.acceptReport(name, report);
+        }
         case GroupProgress progress when catalogLinks.isEmpty() -> {
           if (gate.hasPeerState()) {
             groups.acceptProgress(name, connection, progress);

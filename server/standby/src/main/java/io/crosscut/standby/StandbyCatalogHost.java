@@ -2,20 +2,18 @@ package io.crosscut.standby;
 
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.catalog.CatalogHost;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.ExpiryEstimate;
 import io.crosscut.standby.cut.GroupService;
-import io.crosscut.standby.divergence.ProvenLosses;
+import io.crosscut.standby.divergence.AlertService;
 import io.crosscut.standby.ingest.AgentService;
 import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.recovery.RecoveryGate;
 import io.crosscut.standby.retention.FloorSelector;
 import io.crosscut.standby.scrub.LossDetector;
 import io.crosscut.standby.store.DurableState;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -27,7 +25,7 @@ record StandbyCatalogHost(
     AgentService agents,
     GroupService groups,
     LossDetector losses,
-    ProvenLosses provenLosses,
+    AlertService alerts,
     FloorSelector floorSelector)
     implements CatalogHost {
   @Override
@@ -67,7 +65,7 @@ record StandbyCatalogHost(
 
   @Override
   public long findClosedEpoch() {
-    return Math.min(groups.findClosedEpoch(), provenLosses.findClosedEpoch());
+    return Math.min(groups.findClosedEpoch(), alerts.findClosedEpoch());
   }
 
   @Override
@@ -116,11 +114,6 @@ record StandbyCatalogHost(
   public void fenceTimeline(int timeline, Consumer<Watermark> callback) {
     writer.fenceTimeline(timeline);
     gate.runWhenOpen(() -> writer.runWhenDurable(() -> callback.accept(getWatermark())));
-  }
-
-  @Override
-  public List<HistoryBreak> listUnreportedBreaks() {
-    return agents.getUnreportedBreaks().listBreaks();
   }
 
   @Override

@@ -78,8 +78,7 @@ class WriterRegistryTest {
             false,
             null,
             null,
-            null,
-            List.of());
+            null);
     WriterClaim claim = new WriterClaim(candidate, 0, false, List.of(), List.of(), 0, List.of());
     simulation
         .getHost(host)

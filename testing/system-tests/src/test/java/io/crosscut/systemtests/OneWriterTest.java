@@ -150,10 +150,13 @@ class OneWriterTest extends ClusterTestBase {
         new StandinClient(ServiceDirectories.fromConfig(ConfigFiles.read(file)))) {
       cloneClient.getDatabase().put("only in the clone", new byte[1]).join();
     }
-    waitUntil("the cuts are flagged", () -> !getHistory(database).breaks().isEmpty());
+    waitUntil("the writer raises an alert", () -> !getHistory(database).alerts().isEmpty());
     data.writeRow(client, "after the clone's write");
 
-    assertThat(restoreAndVerify().required("breaks").toString()).contains(clone.toString());
+    JsonNode report = restoreAndVerify();
+    assertThat(report.required("breaks")).isEmpty();
+    assertThat(report.required("alerts").toString()).contains(clone.toString());
+    assertThat(catalog.getStatus().restorable().alerts()).hasSize(1);
     assertThat(getHistory(database).generations()).hasSize(1);
   }
 

@@ -110,12 +110,13 @@ class OperatorCommandsTest extends ClusterTestBase {
     try {
       waitUntil("the follower reports a cut", () -> follower.readOutput().contains("epoch"));
       long lastClosedEpoch = breakSource();
-      waitUntil(
-          "the last closed cut is held",
-          () -> catalog.getStatus().restorable().heldEpochs().contains(lastClosedEpoch));
+
       assertThat(runCommand("acknowledge").errorOutput())
           .contains("crosscut reseed --source " + source);
       reseedSource();
+      waitUntil(
+          "the last closed cut is held",
+          () -> catalog.getStatus().restorable().heldEpochs().contains(lastClosedEpoch));
       waitUntil(
           "the follower reports the flag",
           () -> follower.readOutput().contains("\"flagged\":true"));

@@ -115,8 +115,7 @@ class ReplacedStandbysTest extends OperatorTestBase {
   }
 
   @Test
-  @KnownBug(ids = "KB300", failure = "flag of the clone's write on the new standbys")
-  void flagThatFollowsAPromotionSurvivesTheReplacementOfAllStandbys() throws Exception {
+  void flagOfAPromotedCutSurvivesTheReplacementOfAllStandbys() throws Exception {
     startCluster();
     Path cloneConfigFile = cloneDatabaseHost();
     ClusterConfig cloneConfig = ConfigFiles.read(cloneConfigFile);
@@ -125,13 +124,9 @@ class ReplacedStandbysTest extends OperatorTestBase {
             StandinServer.start(cloneConfig, SOURCE, new SystemClock(), new SystemDisk());
         StandinClient client = new StandinClient(ServiceDirectories.fromConfig(cloneConfig))) {
       client.getDatabase().put("only-on-clone", new byte[1]).join();
-      writeAndSaveRow("only-on-original");
-      String finalCut = Long.toString(failOver("promoted"));
-      ProcessHandle cloneAgent =
-          startProcess("agent", "--config", cloneConfigFile, "--name", AGENT).getHandle();
-      waitUntil("the clone's agent has flagged the final cut", () -> isCutFlagged(finalCut));
-      cloneAgent.destroyForcibly();
-      cloneAgent.onExit().join();
+      writeDependentRow(client.getCausalContext().exportToken());
+      waitUntil("the dependent write has flagged the cuts", this::isNewestCutFlagged);
+      var _ = failOver("promoted", "--accept-flagged");
     }
     startStoppedNodes();
     assertThat(awaitTimelineCut().required("breaks"))
@@ -144,6 +139,14 @@ class ReplacedStandbysTest extends OperatorTestBase {
     assertThat(awaitTimelineCut().required("breaks"))
         .as("flag of the clone's write on the new standbys")
         .isNotEmpty();
+  }
+
+  private void writeDependentRow(String token) {
+    try (StandinClient client =
+        new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()))) {
+      client.getCausalContext().importOrdering(token);
+      client.getDatabase().put("dependent", new byte[1]).join();
+    }
   }
 
   /** Returns the newest cut, once the standbys have one of the configured timeline. */

@@ -20,6 +20,7 @@ import io.crosscut.client.wait.SavedCutClient;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.tls.TlsDirectory;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.standin.ServiceDirectories;
@@ -86,7 +87,7 @@ class WaitTest {
         StandinClient importer = createClient();
         StandinClient witness = createClient();
         CatalogClient catalog = new CatalogClient(config)) {
-      int earlierBreakCount = listBreaks(catalog, 0).size();
+
       String savedToken = writeRow(writer.createScope(), "saved", 1);
       backup.awaitSaved(savedToken, TIMEOUT);
       waitUntil(
@@ -119,7 +120,8 @@ class WaitTest {
                   .encode());
       CausalContext relay = new CausalContext(config.clusterId(), 1);
       relay.importToken(lostToken);
-      relay.importToken(writeRow(importer, "after-the-import", 10_000));
+      String importerToken = writeRow(importer, "after-the-import", 10_000);
+      relay.importToken(importerToken);
       cluster.startNodes(agent);
 
       // No client with a proof of the lost write is running.
@@ -139,15 +141,16 @@ class WaitTest {
         witness.getCausalContext().importToken(lostToken);
       }
 
-      waitUntil("the loss is reported", () -> !listBreaks(catalog, earlierBreakCount).isEmpty());
+      // The importer's write is untracked, so the alert flags its cut.
+      waitUntil(
+          "the loss is reported", () -> catalog.readCaveats(dependentEpoch, List.of()).flagged());
       lostTokens.forEach(this::assertRefusedAsLost);
       witness.getCausalContext().importToken(lostToken);
       assertRefusedAsLost(writeRow(witness, "at-a-higher-position", 10_000));
-      HistoryBreak loss = listBreaks(catalog, earlierBreakCount).getFirst();
+      HistoryBreak loss = catalog.readCaveats(dependentEpoch, List.of()).breaks().getFirst();
       assertThat(loss.lastClosedEpoch())
           .isPositive()
-          .isLessThan(CausalToken.parse(lostToken).timestamp().epoch());
-      assertThat(catalog.readCaveats(dependentEpoch, List.of()).breaks()).containsExactly(loss);
+          .isLessThan(CausalToken.parse(importerToken).timestamp().epoch());
       String flaggedToken = writeRow(witness.createScope(), "new", 1);
       waitUntil(
           "a wait names the flag",
@@ -172,6 +175,7 @@ class WaitTest {
 
       // The witness presents the same proof to restarted processes.
       CrosscutProcess.runCommand(directory, "acknowledge", "--config", cluster.getConfigFile());
+      CutFlags acknowledged = catalog.readRestorableCuts().flags();
       cluster.killNodes(agent);
       cluster.killNodes(service);
       cluster.startNodes(service);
@@ -180,7 +184,8 @@ class WaitTest {
       cluster.startNodes(agent);
       CrosscutProcess.awaitSavedCut(catalog, saveNewRow(witness).epoch() + 20);
       assertThat(saveNewRow(witness).flagged()).isFalse();
-      assertThat(listBreaks(catalog, earlierBreakCount)).containsExactly(loss);
+      assertThat(catalog.readRestorableCuts().flags().flags()).hasSameSizeAs(acknowledged.flags());
+      assertThat(catalog.getStatus().restorable().alerts()).isEmpty();
     }
   }
 
@@ -194,13 +199,6 @@ class WaitTest {
             NotSavedException.class,
             failure -> assertThat(failure.getReason()).isEqualTo(Reason.HISTORY_BREAK))
         .hasMessageContaining("lacks the token's writes");
-  }
-
-  private List<HistoryBreak> listBreaks(CatalogClient catalog, int skippedCount)
-      throws IOException {
-    return catalog.getTopology().findSource(1, database.name()).orElseThrow().breaks().stream()
-        .skip(skippedCount)
-        .toList();
   }
 
   @Test

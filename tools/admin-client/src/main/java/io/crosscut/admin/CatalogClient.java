@@ -18,7 +18,6 @@ import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadTopology;
 import io.crosscut.protocol.message.CatalogProtocol.StoredTopology;
-import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.metrics.AgeHistory;
 import io.crosscut.protocol.tls.Credentials;
@@ -40,7 +39,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -51,10 +49,6 @@ public final class CatalogClient implements Closeable {
 
   private static final Duration LOCAL_REPORT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Exceeds the time after which a standby reports a pending break as overdue. */
-  private static final Duration PENDING_BREAK_TIMEOUT = Duration.ofSeconds(4);
-
-  private static final Duration PENDING_BREAK_POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_EXPIRY_ATTEMPT_COUNT = 20;
 
   private final Credentials credentials;
@@ -309,21 +303,9 @@ public final class CatalogClient implements Closeable {
     return getTopology(readWatermark());
   }
 
-  /**
-   * Returns the cuts once they have no {@linkplain CutFlags#pendingBreaks pending break}. One that
-   * outlasts {@link #PENDING_BREAK_TIMEOUT} flags its cuts.
-   */
   public RestorableCuts readRestorableCuts() throws IOException {
-    long deadlineNanos = clock.getMonotonicNanos() + PENDING_BREAK_TIMEOUT.toNanos();
-    while (true) {
-      Reading reading = readWatermark();
-      RestorableCuts cuts = RestorableCuts.create(reading, getTopology(reading));
-      if (cuts.flags().pendingBreaks().isEmpty()
-          || clock.getMonotonicNanos() - deadlineNanos >= 0) {
-        return cuts;
-      }
-      LockSupport.parkNanos(PENDING_BREAK_POLL_INTERVAL.toNanos());
-    }
+    Reading reading = readWatermark();
+    return RestorableCuts.create(reading, getTopology(reading));
   }
 
   /**
@@ -336,12 +318,12 @@ public final class CatalogClient implements Closeable {
       CutCaveats caveats = readRestorableCuts().getCaveats(epoch);
       // The last standby may not have heard of a break.
       return caveats.newerCutsMayExist() && caveats.breaks().isEmpty()
-          ? CutCaveats.create(knownBreaks, true)
+          ? CutCaveats.create(knownBreaks, caveats.alerts(), true)
           : caveats;
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException _) {
-      return CutCaveats.create(knownBreaks, true);
+      return CutCaveats.create(knownBreaks, List.of(), true);
     }
   }
 

@@ -12,6 +12,7 @@ import io.crosscut.protocol.message.NodeVersion;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
+import io.crosscut.protocol.topology.LossAlert;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -201,7 +202,13 @@ public record ClusterStatus(
       List<IntervalSet.Range> gaps,
       List<LostRange> lost,
       List<Long> heldEpochs,
-      @Nullable Long firstFlaggedEpoch) {}
+      @Nullable Long firstFlaggedEpoch,
+      List<LossAlert> alerts) {
+    /** The JSON of an earlier release lacks {@code alerts}. */
+    public RestorableRange {
+      alerts = Objects.requireNonNullElse(alerts, List.of());
+    }
+  }
 
   /**
    * How long cuts stay restorable.

@@ -1,22 +1,31 @@
 package io.crosscut.admin;
 
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What every command that returns a cut must report with it.
  *
  * @param flagged whether the cut may not be causally closed, because of {@code breaks}
+ * @param alerts the reported losses whose writes the cut may lack
  * @param newerCutsMayExist true unless two standbys answered
  */
-public record CutCaveats(boolean flagged, List<HistoryBreak> breaks, boolean newerCutsMayExist) {
+public record CutCaveats(
+    boolean flagged, List<HistoryBreak> breaks, List<LossAlert> alerts, boolean newerCutsMayExist) {
   public static final String NEWER_CUTS_WARNING =
       "only one standby answered, or the others are recovering, so newer cuts may exist";
 
-  public static CutCaveats create(List<HistoryBreak> breaks, boolean newerCutsMayExist) {
-    return new CutCaveats(!breaks.isEmpty(), breaks, newerCutsMayExist);
+  public static CutCaveats create(
+      List<HistoryBreak> breaks, List<LossAlert> alerts, boolean newerCutsMayExist) {
+    return new CutCaveats(!breaks.isEmpty(), breaks, alerts, newerCutsMayExist);
+  }
+
+  public static String describeAlert(LossAlert alert) {
+    return "source '%s' may have lost acknowledged writes after cut %s (%s)"
+        .formatted(alert.source(), alert.lastIntactEpoch(), alert.detail());
   }
 
   public static String describeBreak(HistoryBreak historyBreak) {
@@ -24,18 +33,26 @@ public record CutCaveats(boolean flagged, List<HistoryBreak> breaks, boolean new
         .formatted(historyBreak.source(), historyBreak.lastClosedEpoch(), historyBreak.detail());
   }
 
-  /** Returns one line for each caveat of cut {@code epoch}. */
+  /**
+   * Returns one line for each caveat of cut {@code epoch}. A source's break replaces its alerts.
+   */
   public List<String> listWarnings(long epoch) {
-    return Stream.concat(
-            breaks.stream()
-                .map(
-                    historyBreak ->
-                        "cut "
-                            + epoch
-                            + " is flagged and may not be causally closed: "
-                            + describeBreak(historyBreak)),
-            Stream.of(NEWER_CUTS_WARNING).filter(_ -> newerCutsMayExist))
-        .toList();
+    List<String> warnings = new ArrayList<>();
+    for (HistoryBreak historyBreak : breaks) {
+      warnings.add(
+          "cut %s is flagged and may not be causally closed: %s"
+              .formatted(epoch, describeBreak(historyBreak)));
+    }
+    for (LossAlert alert : alerts) {
+      if (breaks.stream().noneMatch(known -> known.source().equals(alert.source()))) {
+        warnings.add(
+            "%s; no write in cut %s depends on them".formatted(describeAlert(alert), epoch));
+      }
+    }
+    if (newerCutsMayExist) {
+      warnings.add(NEWER_CUTS_WARNING);
+    }
+    return warnings;
   }
 
   /** Returns the warnings as lines to append to a report. */

@@ -30,7 +30,7 @@ public record RestorableCuts(
     return new RestorableCuts(
         reading.watermark().savedEpochs(),
         retention,
-        reading.createFlags(topology),
+        reading.createFlags(topology).selectSavedClosedCuts(reading.watermark().savedEpochs()),
         reading.getLostCuts(),
         reading.confirmed());
   }
@@ -41,7 +41,7 @@ public record RestorableCuts(
   }
 
   public CutCaveats getCaveats(long epoch) {
-    return CutCaveats.create(flags.listBreaks(epoch), !confirmed);
+    return CutCaveats.create(flags.listBreaks(epoch), flags.listAlerts(epoch), !confirmed);
   }
 
   /**

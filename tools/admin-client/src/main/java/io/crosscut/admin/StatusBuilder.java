@@ -285,7 +285,8 @@ final class StatusBuilder {
             .map(flag -> flag.historyBreak().lastClosedEpoch() + 1)
             .filter(epoch -> epoch <= savedEpoch)
             .min(Long::compare)
-            .orElse(null));
+            .orElse(null),
+        cuts.flags().listUnacknowledgedAlerts());
   }
 
   private List<SeedingSource> listSeedingSources() {

@@ -63,21 +63,18 @@ public final class WatermarkReader {
     }
 
     /**
-     * Returns the flags of {@code topology}, {@code retention} and the standbys' claims. Every
+     * Returns the flags of {@code topology}, {@code retention} and the standbys' alerts. Every
      * reader takes its flags from here.
      */
     public CutFlags createFlags(Topology topology, Retention retention) {
       return CutFlags.create(topology, retention)
           .removeDroppedBreaks(topology, watermark)
-          .addOverdueBreaks(
-              reports.stream()
-                  .flatMap(report -> report.storage().overdueBreaks().stream())
-                  .toList(),
-              retention)
-          .addPendingBreaks(
-              reports.stream()
-                  .flatMap(report -> report.storage().pendingBreaks().stream())
-                  .toList());
+          .addAlerts(topology, retention, watermark, topology.listAlerts())
+          .addAlerts(
+              topology,
+              retention,
+              watermark,
+              reports.stream().flatMap(report -> report.storage().alerts().stream()).toList());
     }
 
     /**

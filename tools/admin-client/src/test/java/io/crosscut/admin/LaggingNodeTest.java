@@ -79,7 +79,6 @@ class LaggingNodeTest {
             false,
             LostCuts.NONE,
             LostCuts.NONE,
-            List.of(),
             List.of()),
         0L,
         0L,

@@ -85,7 +85,6 @@ class StatusBuilderTest {
               false,
               lostCuts,
               LostCuts.NONE,
-              List.of(),
               List.of()),
           provenAgeMs == null ? null : MILLISECONDS.toNanos(provenAgeMs),
           5L,
@@ -286,7 +285,14 @@ class StatusBuilderTest {
     assertThat(status.restorable())
         .isEqualTo(
             new RestorableRange(
-                4, 10, 400, List.of(new IntervalSet.Range(6, 7)), List.of(), List.of(2L), null));
+                4,
+                10,
+                400,
+                List.of(new IntervalSet.Range(6, 7)),
+                List.of(),
+                List.of(2L),
+                null,
+                List.of()));
   }
 
   @Test

@@ -6,15 +6,18 @@ import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.admin.decision.DecisionClient;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.CutFlags.Flag;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,8 +26,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "acknowledge",
     description =
-        "States that production's data is consistent again after its breaks, so that new cuts are"
-            + " no longer flagged. Earlier cuts stay flagged, and holds stay. Run it after"
+        "States that production's data is consistent again after its breaks and alerts, so that new"
+            + " cuts are no longer flagged. Earlier cuts stay flagged, and holds stay. Run it after"
             + " 'crosscut reseed' and the repair.",
     footer = "  crosscut acknowledge --config crosscut.toml --dry-run")
 final class AcknowledgeCommand extends ClusterCommand implements Callable<Integer> {
@@ -32,17 +35,19 @@ final class AcknowledgeCommand extends ClusterCommand implements Callable<Intege
    * The report.
    *
    * @param breaks those that were not acknowledged before
+   * @param alerts likewise
    * @param lastFlaggedEpoch null if nothing was changed
    */
   record Report(
       List<HistoryBreak> breaks,
+      List<LossAlert> alerts,
       @Nullable Long lastFlaggedEpoch,
       List<Long> holds,
       boolean dryRun) {}
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  @Option(names = "--dry-run", description = "Lists the breaks, and changes nothing.")
+  @Option(names = "--dry-run", description = "Lists the breaks and alerts, and changes nothing.")
   boolean dryRun;
 
   @Option(
@@ -60,13 +65,24 @@ final class AcknowledgeCommand extends ClusterCommand implements Callable<Intege
     try (CatalogClient catalog = new CatalogClient(config);
         DecisionClient decisions = new DecisionClient(config)) {
       Retention retention = decisions.readCatalog().retention();
-      List<Flag> flags = listOpenFlags(catalog, retention);
+      CutFlags listed = readFlags(catalog, retention);
+      List<Flag> flags = listed.listUnacknowledged();
+      List<LossAlert> alerts = listed.listUnacknowledgedAlerts();
       Long lastFlaggedEpoch = null;
-      if (!dryRun && !flags.isEmpty()) {
+      if (!dryRun && !(flags.isEmpty() && alerts.isEmpty())) {
         flags.forEach(AcknowledgeCommand::requireReseeded);
-        long epoch = awaitCutAfter(catalog, startNanos);
-        if (!listOpenFlags(catalog, retention).equals(flags)
-            || flags.stream().anyMatch(flag -> flag.lastBrokenEpoch() >= epoch)) {
+        for (LossAlert alert : alerts) {
+          requireCompared(alert);
+        }
+        long lastBrokenEpoch =
+            LongStream.concat(
+                    flags.stream().mapToLong(Flag::lastBrokenEpoch),
+                    alerts.stream().mapToLong(LossAlert::reportEpoch))
+                .reduce(0, Math::max);
+        long epoch = awaitCutAfter(catalog, startNanos, lastBrokenEpoch);
+        CutFlags current = readFlags(catalog, retention);
+        if (!current.listUnacknowledged().equals(flags)
+            || !current.listUnacknowledgedAlerts().equals(alerts)) {
           throw new IOException(
               "production is still losing writes; see 'crosscut status', and repeat this command");
         }
@@ -76,6 +92,7 @@ final class AcknowledgeCommand extends ClusterCommand implements Callable<Intege
       reportOption.printReport(
           new Report(
               flags.stream().map(Flag::historyBreak).toList(),
+              alerts,
               lastFlaggedEpoch,
               retention.heldEpochs(),
               dryRun),
@@ -84,10 +101,17 @@ final class AcknowledgeCommand extends ClusterCommand implements Callable<Intege
     return Main.EXIT_SUCCESS;
   }
 
-  private static List<Flag> listOpenFlags(CatalogClient catalog, Retention retention)
-      throws IOException {
+  private static CutFlags readFlags(CatalogClient catalog, Retention retention) throws IOException {
     Reading reading = catalog.readWatermark();
-    return reading.createFlags(catalog.getTopology(reading), retention).listUnacknowledged();
+    return reading.createFlags(catalog.getTopology(reading), retention);
+  }
+
+  private static void requireCompared(LossAlert alert) throws IOException {
+    if (alert.reportEpoch() == Topology.MAX_EPOCH) {
+      throw new IOException(
+          "the agent of source '%s' has yet to report what was lost; see 'crosscut status', and repeat this command"
+              .formatted(alert.source()));
+    }
   }
 
   private static void requireReseeded(Flag flag) {
@@ -100,15 +124,17 @@ final class AcknowledgeCommand extends ClusterCommand implements Callable<Intege
   }
 
   /**
-   * Returns a cut that has every write from before {@code startNanos}. The newest cut of a backup
-   * that is behind, and those that follow it, can lack the operator's repair.
+   * Returns a cut after {@code lastBrokenEpoch} that has every write from before {@code
+   * startNanos}. The newest cut of a backup that is behind, and those that follow it, can lack the
+   * operator's repair.
    */
-  private long awaitCutAfter(CatalogClient catalog, long startNanos)
+  private long awaitCutAfter(CatalogClient catalog, long startNanos, long lastBrokenEpoch)
       throws IOException, InterruptedException {
     while (true) {
       Reading reading = catalog.readWatermark();
       long nowNanos = System.nanoTime();
       if (reading.confirmed()
+          && reading.watermark().epoch() > lastBrokenEpoch
           && reading.computeProvenAgeNanos(nowNanos).orElse(Long.MAX_VALUE)
               <= nowNanos - startNanos) {
         return reading.watermark().epoch();
@@ -123,11 +149,18 @@ final class AcknowledgeCommand extends ClusterCommand implements Callable<Intege
   }
 
   private static String formatReport(Report report) {
-    if (report.breaks().isEmpty()) {
+    if (report.breaks().isEmpty() && report.alerts().isEmpty()) {
       return "No break flags new cuts.";
     }
     return report.breaks().stream()
             .map(historyBreak -> "Break: " + CutCaveats.describeBreak(historyBreak) + ".\n")
+            .collect(Collectors.joining())
+        + report.alerts().stream()
+            .filter(
+                alert ->
+                    report.breaks().stream()
+                        .noneMatch(known -> known.detail().startsWith(alert.detail())))
+            .map(alert -> "Alert: " + CutCaveats.describeAlert(alert) + ".\n")
             .collect(Collectors.joining())
         + (report.dryRun()
             ? "Nothing was changed."

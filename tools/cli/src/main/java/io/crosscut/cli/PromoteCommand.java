@@ -115,7 +115,8 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
         result,
         _ ->
             formatReport(result)
-                + CutCaveats.create(result.breaks(), false).formatWarnings(result.epoch()));
+                + CutCaveats.create(result.breaks(), result.alerts(), false)
+                    .formatWarnings(result.epoch()));
     return result.promoted() ? Main.EXIT_SUCCESS : Main.EXIT_FAILURE;
   }
 

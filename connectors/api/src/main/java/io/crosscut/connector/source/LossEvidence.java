@@ -16,17 +16,11 @@ public interface LossEvidence {
   void retainUnsavedFrom(@Nullable Marker savedMarker) throws IOException;
 
   /**
-   * Tells the source, or a copy of it, that no cut up to {@code epoch} depends on an unreported
-   * write of it. Its later proofs may name that cut as their {@link Proof#savedEpoch}, and so flag
-   * fewer cuts. The next marker should make it durable, because older cuts can then expire.
+   * Tells the source that it was intact at the saved cut {@code epoch}. Its later proofs may name
+   * that cut as their {@link Proof#savedEpoch}, so that their alerts concern fewer cuts. The next
+   * marker should make it durable, because older cuts can then expire.
    */
   default void raiseClosedEpoch(long epoch) throws IOException {}
-
-  /**
-   * Passes {@code proofs} to the service, as a client presents its own. Waits have refused them,
-   * and anybody can have invented them. The agent repeats the call ten times a second.
-   */
-  void forwardProofs(List<Proof> proofs) throws IOException;
 
   /**
    * Lists the losses that the service has learned of from its clients. An element stays unchanged,

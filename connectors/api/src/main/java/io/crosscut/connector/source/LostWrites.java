@@ -9,29 +9,9 @@ package io.crosscut.connector.source;
  * @param detectionEpoch the source's open epoch when it first received that proof
  * @param position of that proof
  * @param fingerprint of that proof
- * @param isUnconfirmed the service has no intact fingerprint at {@code position}, so the writes are
- *     lost only if a saved cut lacks them
  */
 public record LostWrites(
-    long lastClosedEpoch,
-    long proofEpoch,
-    long detectionEpoch,
-    long position,
-    long fingerprint,
-    boolean isUnconfirmed) {
-  /** Creates a loss that the service has confirmed. */
-  public LostWrites(
-      long lastClosedEpoch, long proofEpoch, long detectionEpoch, long position, long fingerprint) {
-    this(lastClosedEpoch, proofEpoch, detectionEpoch, position, fingerprint, false);
-  }
-
-  public LostWrites withLastClosedEpoch(long epoch) {
-    return new LostWrites(epoch, proofEpoch, detectionEpoch, position, fingerprint, isUnconfirmed);
-  }
-
-  public LostWrites withDetectionEpoch(long epoch) {
-    return new LostWrites(lastClosedEpoch, proofEpoch, epoch, position, fingerprint, isUnconfirmed);
-  }
+    long lastClosedEpoch, long proofEpoch, long detectionEpoch, long position, long fingerprint) {
 
   /** Returns the newest proof, without its MAC. */
   public Proof toProof() {

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Signs the proofs that a service sends, checks those that clients return, and stores those that
- * its log lacks. One thread calls {@link #storeSavedEpoch} and {@link #checkForwardedProofs}. Any
+ * its log lacks. One thread calls {@link #storeSavedEpoch} and {@link #repairLostWritesFile}. Any
  * thread may call the other methods. See journal/client-evidence.md.
  */
 public final class ClientEvidence {
@@ -40,7 +40,7 @@ public final class ClientEvidence {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientEvidence.class);
   private static final FileFormat SAVED_EPOCH_FORMAT = new FileFormat("XSAV", 1);
 
-  /** An older saved epoch is safe, and flags that many more cuts. */
+  /** An older saved epoch is safe, and extends an alert to that many more cuts. */
   private static final long SAVED_EPOCH_INTERVAL_NANOS = SECONDS.toNanos(5);
 
   private final String name;
@@ -57,11 +57,9 @@ public final class ClientEvidence {
   private volatile @Nullable WriteProof lastSignedProof;
   private volatile long storedSavedEpoch;
   private long nextStoreAtNanos;
-  private ForwardedProofsFile checkedProofs = ForwardedProofsFile.EMPTY;
 
   // Guarded by this.
   private LostWritesFile lostWrites;
-  private LostWritesFile unconfirmedLosses;
 
   public ClientEvidence(ClusterConfig config, String name, Clock clock, Disk disk, CommitLog log)
       throws IOException {
@@ -77,9 +75,9 @@ public final class ClientEvidence {
     storedSavedEpoch =
         Math.max(readSavedEpoch(), new PlacedEpochFile(disk, dataDirectory).readSavedEpoch());
     nextStoreAtNanos = clock.getMonotonicNanos();
-    lostWritesFile = LostWritesFile.getFile(disk, dataDirectory, /* isUnconfirmed= */ false);
+    lostWritesFile = LostWritesFile.getFile(disk, dataDirectory);
     lostWrites = readLostWrites();
-    unconfirmedLosses = LostWritesFile.readUnconfirmed(disk, dataDirectory);
+
     publishHash();
     // Links the code of the MAC, for which no reply should wait.
     var _ = signer.signProof(new EpochKey(0, 0, 0), log.readProof(), 0, 0);
@@ -106,46 +104,27 @@ public final class ClientEvidence {
   public List<Boolean> checkProofs(List<WriteProof> proofs) throws IOException {
     List<Boolean> results = new ArrayList<>();
     List<WriteProof> lostProofs = new ArrayList<>();
-    List<WriteProof> unconfirmedProofs = new ArrayList<>();
+
     EpochKey key = EpochKeyStore.findKey(control);
     try (LogReader reader = new LogReader(disk, CommitLog.getLogDirectory(dataDirectory))) {
       for (WriteProof proof : proofs) {
         Optional<Boolean> isContained =
             proof.source().equals(name) ? log.findProof(proof, reader) : Optional.empty();
         results.add(isContained.orElse(false));
-        if (!isContained.orElse(false)
-            && proof.source().equals(name)
+        if (isContained.equals(Optional.of(false))
             && key != null
             && signer.verifyProof(key, proof)
-            && !isRecorded(proof)) {
-          (isContained.isPresent() && log.confirmAbsence(proof, reader)
-                  ? lostProofs
-                  : unconfirmedProofs)
-              .add(proof);
+            && !isRecorded(proof)
+            && log.confirmAbsence(proof, reader)) {
+          lostProofs.add(proof);
         }
       }
     }
     if (!lostProofs.isEmpty()) {
       recordLostProofs(lostProofs);
     }
-    if (!unconfirmedProofs.isEmpty()) {
-      recordUnconfirmedProofs(unconfirmedProofs);
-    }
-    return results;
-  }
 
-  /** Checks the proofs that the agent has forwarded from waits. Can be repeated after a failure. */
-  public void checkForwardedProofs() throws IOException {
-    repairLostWritesFile();
-    ForwardedProofsFile file = ForwardedProofsFile.read(disk, dataDirectory);
-    if (!file.equals(checkedProofs) && EpochKeyStore.findKey(control) != null) {
-      var _ =
-          checkProofs(
-              file.proofs().stream()
-                  .map(proof -> ForwardedProofsFile.convertProof(name, proof))
-                  .toList());
-      checkedProofs = file;
-    }
+    return results;
   }
 
   /**
@@ -192,7 +171,9 @@ public final class ClientEvidence {
     try {
       return lostWritesFile.readValue().orElse(LostWritesFile.EMPTY);
     } catch (CorruptDataException e) {
-      LOGGER.error("{}; it recorded lost writes, so every cut is flagged", e.getMessage());
+      LOGGER.error(
+          "{}; it recorded lost writes, so the agent raises an alert for every cut",
+          e.getMessage());
       return LostWritesFile.createUnboundedLoss(Math.max(log.readClock().epoch(), getSavedEpoch()));
     }
   }
@@ -201,37 +182,22 @@ public final class ClientEvidence {
     return lostWrites.coversProof(proof);
   }
 
-  private synchronized void repairLostWritesFile() throws IOException {
+  /** Rewrites a damaged copy. Can be repeated after a failure. */
+  public synchronized void repairLostWritesFile() throws IOException {
     if (!lostWrites.equals(LostWritesFile.EMPTY)) {
       lostWritesFile.repairFiles(lostWrites);
     }
   }
 
   private void publishHash() {
-    control.store(
-        Field.LOST_WRITES_HASH, lostWrites.appendBranches(unconfirmedLosses).computeHash());
-  }
-
-  private LostWritesFile addProofs(
-      LostWritesFile file, List<WriteProof> proofs, boolean isUnconfirmed) {
-    LostWritesFile extended = file;
-    for (WriteProof proof : proofs) {
-      extended = extended.addProof(proof, control.load(Field.OPEN_EPOCH), isUnconfirmed);
-    }
-    return extended;
-  }
-
-  private synchronized void recordUnconfirmedProofs(List<WriteProof> proofs) throws IOException {
-    LostWritesFile extended = addProofs(unconfirmedLosses, proofs, /* isUnconfirmed= */ true);
-    if (!extended.equals(unconfirmedLosses)) {
-      LostWritesFile.getFile(disk, dataDirectory, /* isUnconfirmed= */ true).writeValue(extended);
-      unconfirmedLosses = extended;
-      publishHash();
-    }
+    control.store(Field.LOST_WRITES_HASH, lostWrites.computeHash());
   }
 
   private synchronized void recordLostProofs(List<WriteProof> proofs) throws IOException {
-    LostWritesFile extended = addProofs(lostWrites, proofs, /* isUnconfirmed= */ false);
+    LostWritesFile extended = lostWrites;
+    for (WriteProof proof : proofs) {
+      extended = extended.addProof(proof, control.load(Field.OPEN_EPOCH));
+    }
     if (!extended.equals(lostWrites)) {
       lostWritesFile.writeValue(extended);
       lostWrites = extended;

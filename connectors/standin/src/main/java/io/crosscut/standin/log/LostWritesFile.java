@@ -34,14 +34,9 @@ record LostWritesFile(List<Branch> branches) {
 
   private static final FileFormat FORMAT = new FileFormat("XLOS", 1);
 
-  /** The unconfirmed losses have their own file, which agents of earlier releases do not read. */
-  static MirroredFile<LostWritesFile> getFile(
-      Disk disk, Path dataDirectory, boolean isUnconfirmed) {
+  static MirroredFile<LostWritesFile> getFile(Disk disk, Path dataDirectory) {
     return new MirroredFile<>(
-        disk,
-        dataDirectory.resolve(isUnconfirmed ? "unconfirmed-losses" : "lost-writes"),
-        FORMAT,
-        LostWritesFile.class);
+        disk, dataDirectory.resolve("lost-writes"), FORMAT, LostWritesFile.class);
   }
 
   /** Returns the replacement of an unreadable file, whose losses can have started at any time. */
@@ -50,22 +45,10 @@ record LostWritesFile(List<Branch> branches) {
         List.of(new Branch(new LostWrites(0, openEpoch, openEpoch, Long.MAX_VALUE, 0))));
   }
 
-  /** Treats two damaged copies as empty, because nearly all of these proofs name saved writes. */
-  static LostWritesFile readUnconfirmed(Disk disk, Path dataDirectory) throws IOException {
-    try {
-      return getFile(disk, dataDirectory, /* isUnconfirmed= */ true).readValue().orElse(EMPTY);
-    } catch (CorruptDataException _) {
-      return EMPTY;
-    }
-  }
-
-  /** Returns the losses of both files. Fails until the service has replaced two damaged copies. */
+  /** Fails until the service has replaced two damaged copies. */
   static LostWritesFile read(Disk disk, Path dataDirectory) throws IOException {
     try {
-      return getFile(disk, dataDirectory, /* isUnconfirmed= */ false)
-          .readValue()
-          .orElse(EMPTY)
-          .appendBranches(readUnconfirmed(disk, dataDirectory));
+      return getFile(disk, dataDirectory).readValue().orElse(EMPTY);
     } catch (CorruptDataException e) {
       throw new IOException(e.getMessage() + "; start the stand-in, which rewrites it", e);
     }
@@ -77,13 +60,8 @@ record LostWritesFile(List<Branch> branches) {
             known -> known.hasIdentityOf(proof) && known.writes().position() >= proof.position());
   }
 
-  /** Returns the content that {@link ControlBlock.Field#LOST_WRITES_HASH} describes. */
-  LostWritesFile appendBranches(LostWritesFile other) {
-    return new LostWritesFile(Stream.concat(branches.stream(), other.branches.stream()).toList());
-  }
-
   /** Returns an equal value if {@code proof} shows no further lost write. */
-  LostWritesFile addProof(WriteProof proof, long detectionEpoch, boolean isUnconfirmed) {
+  LostWritesFile addProof(WriteProof proof, long detectionEpoch) {
     if (coversProof(proof)) {
       return this;
     }
@@ -95,8 +73,7 @@ record LostWritesFile(List<Branch> branches) {
                 proof.epoch(),
                 detectionEpoch,
                 proof.position(),
-                proof.fingerprint(),
-                isUnconfirmed));
+                proof.fingerprint()));
     return new LostWritesFile(
         Stream.concat(others.stream(), Stream.of(added))
             .skip(Math.max(0, others.size() + 1 - MAX_BRANCH_COUNT))
@@ -110,7 +87,7 @@ record LostWritesFile(List<Branch> branches) {
     }
     long hash = 0;
     for (Branch branch : branches) {
-      // The agent can be of another release, so the hash must not depend on the encoding.
+
       hash =
           Hashes.extendChain(
               hash, Hashes.extendChain(branch.writes.position(), branch.writes.fingerprint()));

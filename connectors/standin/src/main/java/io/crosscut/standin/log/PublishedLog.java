@@ -5,7 +5,6 @@ import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MarkerProgressStore.MarkerProgress;
-import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceReplacedException;
@@ -20,10 +19,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The agent's side of rules 5 and 6: the published part of a {@link CommitLog}. */
@@ -37,7 +34,7 @@ public final class PublishedLog implements Closeable {
   private final LogReader reader;
   private LogHistory history = LogHistory.EMPTY;
   private List<LostWrites> lostWrites = List.of();
-  private ForwardedProofsFile forwardedProofs = ForwardedProofsFile.EMPTY;
+
   private long observedLostWritesHash;
   private long observedRunId;
 
@@ -170,26 +167,6 @@ public final class PublishedLog implements Closeable {
 
   public void raiseSavedEpoch(long epoch) {
     control.raise(Field.SAVED_EPOCH, epoch);
-  }
-
-  /** Stores those of {@code proofs} that are authentic, so that an invented one costs no fsync. */
-  public void forwardProofs(UUID clusterId, int timeline, List<Proof> proofs) throws IOException {
-    EpochKey key = EpochKeyStore.findKey(control);
-    if (key == null) {
-      return;
-    }
-    ProofSigner signer = new ProofSigner(clusterId, timeline, name);
-    List<Proof> authentic =
-        proofs.stream()
-            .filter(proof -> proof.position() >= 0)
-            .filter(proof -> signer.verifyProof(key, ForwardedProofsFile.convertProof(name, proof)))
-            .toList();
-    // A file in a wiped directory would prevent the service from claiming that directory.
-    if (!new HashSet<>(forwardedProofs.proofs()).containsAll(authentic) && isCurrent()) {
-      ForwardedProofsFile file = new ForwardedProofsFile(authentic);
-      file.write(disk, dataDirectory);
-      forwardedProofs = file;
-    }
   }
 
   /** See {@link io.crosscut.connector.source.LossEvidence#listLostWrites}. */

@@ -1,24 +1,16 @@
 package io.crosscut.agent.divergence;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.crosscut.agent.election.SourceInspection.ComparedClaim;
 import io.crosscut.connector.source.Marker;
-import io.crosscut.connector.source.Position;
-import io.crosscut.platform.Clock;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.JournalEnd;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
-import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
-import io.crosscut.protocol.message.WriterProtocol.WriterVote;
-import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
+import io.crosscut.protocol.topology.LostProofs;
 import io.crosscut.protocol.topology.SourceHistory;
-import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import io.crosscut.protocol.topology.TopologyChange.WithdrawBreak;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the logs of the processes that compete with the writer. A copy of the source that has
- * accepted writes of its own does not stop the backup, but later cuts may depend on those writes,
- * so they are flagged.
+ * accepted writes of its own does not stop the backup, and raises a {@link LossAlert}.
  */
 public final class CopyTracker {
-  /** Each report makes the break unacknowledged again, and costs a change of the topology. */
-  private static final long MIN_REPORT_INTERVAL_NANOS = SECONDS.toNanos(2);
 
   private record CopyId(long processId, String location) {
     static CopyId fromCandidate(Candidate candidate) {
@@ -45,7 +34,7 @@ public final class CopyTracker {
 
   private static final class Copy {
     /** No cut up to this one depends on a write that is still to be reported. */
-    long lastClosedEpoch;
+    long lastIntactEpoch;
 
     /** It has lacked part of the backup's history. */
     boolean outdated;
@@ -58,36 +47,19 @@ public final class CopyTracker {
     /** It was outdated, and its journal ended like the writer's. */
     boolean hasSameJournal;
 
-    /** The greatest tail that this source lacks; null if there is none. */
-    @Nullable Position foreignPosition;
+    /** The tails that this source lacks, and that no alert has yet. */
+    List<Proof> unreportedTails = List.of();
 
-    /** The {@link Candidate#earlierTailHashes} of the claim with {@code foreignPosition}. */
-    List<Long> earlierTailHashes = List.of();
-
-    boolean needsReport;
-
-    /** The {@link HistoryBreak#getReportEpoch} of its location's newest break, or 0. */
-    long replacedEpoch;
+    boolean hasForeignTail;
   }
-
-  private final Clock clock;
-  private final Comparator<Position> positionOrder;
 
   private final Map<CopyId, Copy> copies = new LinkedHashMap<>();
-  private long nextRepetitionAtNanos;
-
-  public CopyTracker(Clock clock, Comparator<Position> positionOrder) {
-    this.clock = clock;
-    this.positionOrder = positionOrder;
-
-    nextRepetitionAtNanos = clock.getMonotonicNanos();
-  }
 
   /** Takes a comparison with the log of the writer. */
   public void recordCompetitor(
       ComparedClaim compared, @Nullable JournalEnd ownJournalEnd, SourceHistory history) {
     Candidate candidate = compared.competitor().candidate();
-    Position position = compared.tail().positions().getFirst();
+
     Copy copy = copies.computeIfAbsent(CopyId.fromCandidate(candidate), _ -> new Copy());
     copy.outdated |= candidate.priority().compareTo(Priority.OUTDATED) <= 0;
     copy.ranConcurrentlyWithWriter |= candidate.ranConcurrentlyWithWriter();
@@ -99,47 +71,20 @@ public final class CopyTracker {
     }
     Marker start = candidate.startMarker();
     // Rule 6: every write after a marker is acknowledged with a later epoch.
-    long unwrittenEpoch =
-        Math.max(
-            candidate.trimmedEpoch(),
-            start != null && compared.containsStart() ? start.epoch() : 0);
-    if (copy.foreignPosition == null) {
-      copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, unwrittenEpoch);
-    }
-    UnreportedBreak claimed = candidate.unreportedBreak();
-    if (claimed != null && candidate.priority().compareTo(Priority.OUTDATED) <= 0) {
-      // Its ForkDetector has seen the log at times when this process may not have.
-      copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, claimed.lastClosedEpoch());
-    }
-    int order =
-        copy.foreignPosition == null ? 1 : positionOrder.compare(position, copy.foreignPosition);
-    Optional<HistoryBreak> reported = history.findNewestCopyBreak(candidate.location());
+    long startEpoch = start != null && compared.containsStart() ? start.epoch() : 0;
+    long forkEpoch =
+        Math.max(Math.max(startEpoch, candidate.trimmedEpoch()), history.getFirstEpoch() - 1);
+    Proof tail =
+        LostProofs.createTailProof(
+            compared.tail(), forkEpoch, Math.max(forkEpoch, copy.lastIntactEpoch));
     // A source may be unable to tell a trimmed position from that of a clone of its memory.
-    if (compared.containsTail() && !candidate.hasOwnWrites()) {
-      copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, candidate.savedEpoch());
-    } else if (order >= 0 && reported.filter(known -> known.coversTail(position)).isPresent()) {
-      copy.foreignPosition = position;
-      copy.needsReport = false;
-      copy.lastClosedEpoch = Math.max(copy.lastClosedEpoch, candidate.savedEpoch());
-    } else if (order > 0 && reported.filter(known -> known.coversEarlierTail(position)).isEmpty()) {
-      observeCommit(copy, reported);
-      copy.earlierTailHashes = candidate.earlierTailHashes();
-      copy.foreignPosition = position;
-      copy.needsReport |= reported.isEmpty() || !compared.competitor().isCompared();
+    boolean isForeign = !compared.containsTail() || candidate.hasOwnWrites();
+    copy.hasForeignTail |= isForeign;
+    if (isForeign && history.needsAlert(tail)) {
+      copy.unreportedTails = LostProofs.mergeProofs(copy.unreportedTails, List.of(tail));
+    } else if (copy.unreportedTails.isEmpty()) {
+      copy.lastIntactEpoch = Math.max(copy.lastIntactEpoch, candidate.savedEpoch());
     }
-  }
-
-  /** A commit ends the need for a report, unless it has recorded another tail. */
-  private void observeCommit(Copy copy, Optional<HistoryBreak> reported) {
-    long reportEpoch = reported.map(HistoryBreak::getReportEpoch).orElse(0L);
-    if (copy.needsReport && reportEpoch != copy.replacedEpoch) {
-      Position tail = requireNonNull(copy.foreignPosition);
-      // Coordinators of an earlier release record none.
-      copy.needsReport =
-          reported.filter(known -> known.copyTailHash() == 0 || known.coversTail(tail)).isEmpty();
-      nextRepetitionAtNanos = clock.getMonotonicNanos() + MIN_REPORT_INTERVAL_NANOS;
-    }
-    copy.replacedEpoch = reportEpoch;
   }
 
   /** Removes the copies that no witness lists any more, unless a report is outstanding. */
@@ -147,57 +92,19 @@ public final class CopyTracker {
     Set<CopyId> ids = competitors.stream().map(CopyId::fromCandidate).collect(Collectors.toSet());
     copies
         .entrySet()
-        .removeIf(copy -> !copy.getValue().needsReport && !ids.contains(copy.getKey()));
+        .removeIf(
+            copy -> copy.getValue().unreportedTails.isEmpty() && !ids.contains(copy.getKey()));
   }
 
-  /**
-   * Returns the changes that {@code history} does not show yet.
-   *
-   * @param includesDeferred whether to include the renewals that are not yet due
-   * @param acknowledgedEpoch see {@link WriterVote#acknowledgedEpoch}
-   */
-  public List<ReportCopy> listReports(
-      SourceHistory history, boolean includesDeferred, long acknowledgedEpoch) {
-    List<ReportCopy> reports = new ArrayList<>();
+  /** Returns the tails that no alert of {@code history} has, by the location of their copy. */
+  Map<String, List<Proof>> listUnreportedTails(SourceHistory history) {
+    Map<String, List<Proof>> tailsByLocation = new LinkedHashMap<>();
     copies.forEach(
         (id, copy) -> {
-          observeCommit(copy, history.findNewestCopyBreak(id.location()));
-          if (copy.needsReport) {
-            reports.add(createReport(id, copy, history, acknowledgedEpoch));
-          }
+          copy.unreportedTails = copy.unreportedTails.stream().filter(history::needsAlert).toList();
+          tailsByLocation.merge(id.location(), copy.unreportedTails, LostProofs::mergeProofs);
         });
-    boolean defersRenewals =
-        !includesDeferred && clock.getMonotonicNanos() - nextRepetitionAtNanos < 0;
-    reports.removeIf(report -> defersRenewals && report.replacedEpoch() != 0);
-    return reports;
-  }
-
-  /**
-   * Writes that certainly follow an acknowledged break get one of their own, so that the cuts in
-   * between stay unflagged. Any others renew it, because each break holds a cut.
-   */
-  private static ReportCopy createReport(
-      CopyId id, Copy copy, SourceHistory history, long acknowledgedEpoch) {
-    long lastClosedEpoch = Math.max(copy.lastClosedEpoch, history.getFirstEpoch() - 1);
-    String detail = HistoryBreak.describeCopyWrites(id.location());
-    long replacedEpoch = 0;
-    HistoryBreak reported = history.findNewestCopyBreak(id.location()).orElse(null);
-    if (reported != null
-        && reported.getReportEpoch() < Math.min(acknowledgedEpoch, lastClosedEpoch)) {
-      detail += ", again after epoch " + reported.getReportEpoch();
-    } else if (reported != null) {
-      lastClosedEpoch = reported.lastClosedEpoch();
-      detail = reported.detail();
-      replacedEpoch = reported.getReportEpoch();
-    }
-    return new ReportCopy(
-        history.getName(),
-        history.getCurrentSequence().generation(),
-        lastClosedEpoch,
-        detail,
-        replacedEpoch,
-        HistoryBreak.hashTail(requireNonNull(copy.foreignPosition)),
-        copy.earlierTailHashes);
+    return tailsByLocation;
   }
 
   /**
@@ -242,7 +149,7 @@ public final class CopyTracker {
         .map(
             id -> {
               Copy copy = copies.get(id);
-              return new RefusedCopy(id.location(), copy != null && copy.foreignPosition != null);
+              return new RefusedCopy(id.location(), copy != null && copy.hasForeignTail);
             })
         .toList();
   }

@@ -5,9 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.crosscut.agent.election.SourceInspection;
 import io.crosscut.agent.shipping.ReplicaGroups;
 import io.crosscut.agent.source.SourceContext;
-import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.LostWrites;
-import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
@@ -15,6 +13,8 @@ import io.crosscut.platform.Message;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.EvidenceProtocol.LateEvidence;
 import io.crosscut.protocol.message.EvidenceProtocol.ShareEpochKey;
+import io.crosscut.protocol.topology.LossAlert;
+import io.crosscut.protocol.topology.LostProofs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,33 +73,20 @@ public final class EvidenceSender {
       return context.source().findEpochKey().stream().<Message>map(ShareEpochKey::new).toList();
     }
     try {
+      List<Proof> proofs =
+          new ArrayList<>(
+              context.source().listLostWrites().stream().map(LostWrites::toProof).toList());
+      if (hasPlacedMarker(finalMarker.get())) {
+        return List.of(new LateEvidence(proofs, LossAlert.SEEN_WRITES));
+      }
+      long trimmedEpoch = Math.max(0, context.journal().getFirstEpoch() - 1);
+      proofs.add(
+          LostProofs.createTailProof(context.source().readTail(), trimmedEpoch, trimmedEpoch));
       return List.of(
-          new LateEvidence(
-              readForkProofs(finalMarker.get()),
-              context.source().listLostWrites().stream().map(LostWrites::toProof).toList(),
-              groups.getProcess().location));
+          new LateEvidence(proofs, LossAlert.describeCopyWrites(groups.getProcess().location)));
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
       return List.of();
     }
-  }
-
-  /** See {@link LateEvidence#forkProofs}. */
-  private List<Proof> readForkProofs(MarkerEntry finalMarker) throws IOException {
-    List<Proof> proofs = new ArrayList<>();
-    if (hasPlacedMarker(finalMarker)) {
-      return proofs;
-    }
-    Marker tail = context.source().readTail();
-    long closedEpoch = Math.max(0, context.journal().getFirstEpoch() - 1);
-    long epoch = context.source().getHighestEpoch();
-    MarkerEntry lastEntry = context.journal().getLastEntry();
-    if (lastEntry != null) {
-      proofs.add(createProof(lastEntry.marker(), epoch, closedEpoch));
-      // Rule 6: every write after a marker is acknowledged with a later epoch.
-      closedEpoch = lastEntry.marker().epoch();
-    }
-    proofs.add(createProof(tail, epoch, closedEpoch));
-    return proofs;
   }
 
   /**
@@ -109,10 +96,5 @@ public final class EvidenceSender {
   private boolean hasPlacedMarker(MarkerEntry entry) throws IOException {
     return context.createGuard().hasPlacedMarker(entry.marker().epoch(), entry.computeHash())
         && SourceInspection.containsMarker(context.source(), entry.marker());
-  }
-
-  private static Proof createProof(Marker marker, long epoch, long closedEpoch) {
-    LogPosition position = LogPosition.fromMarker(marker);
-    return new Proof(position.offset(), position.fingerprint(), epoch, closedEpoch, 0);
   }
 }

@@ -2,7 +2,6 @@ package io.crosscut.agent.election;
 
 import io.crosscut.agent.divergence.CopyTracker;
 import io.crosscut.agent.election.SourceInspection.ComparedClaim;
-import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.ComparedTail;
@@ -11,19 +10,13 @@ import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Dialer;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one witness of the {@link WriterElection} has answered on the current connection. */
 public final class Ballot implements Dialer.Listener {
-  /** Four seconds of claims: a witness stores one each second, and its failure is noticed later. */
-  private static final int MAX_SENT_TAIL_COUNT = 40;
 
-  private final SequencedSet<Long> sentTailHashes = new LinkedHashSet<>();
-  private final SequencedSet<Proof> absentProofs = new LinkedHashSet<>();
   private Runnable listener = () -> {};
   private List<CompetingClaim> containedClaims = List.of();
   private long round;
@@ -41,11 +34,6 @@ public final class Ballot implements Dialer.Listener {
 
   Optional<WriterVote> getVote() {
     return Optional.ofNullable(vote);
-  }
-
-  /** Returns the newest {@link WriterVote#absentProofs} of all votes. */
-  List<Proof> listAbsentProofs() {
-    return List.copyOf(absentProofs);
   }
 
   boolean isChecked() {
@@ -112,20 +100,6 @@ public final class Ballot implements Dialer.Listener {
         : vote.competitors().stream().filter(CompetingClaim::running).toList();
   }
 
-  /** Records the tail of a claim, unless the witness is disconnected. */
-  void recordSentTail(long tailHash) {
-    if (vote != null
-        && sentTailHashes.add(tailHash)
-        && sentTailHashes.size() > MAX_SENT_TAIL_COUNT) {
-      sentTailHashes.removeFirst();
-    }
-  }
-
-  /** Returns the last arguments of {@link #recordSentTail}, also those of closed connections. */
-  List<Long> listSentTailHashes() {
-    return List.copyOf(sentTailHashes);
-  }
-
   /** With {@code isSourceFailing}, the claim refuses no competitor, which may be a replacement. */
   WriterClaim createClaim(
       Candidate candidate,
@@ -176,10 +150,6 @@ public final class Ballot implements Dialer.Listener {
   public void onMessage(Message message) {
     if (message instanceof WriterVote received) {
       vote = received;
-      absentProofs.addAll(received.absentProofs());
-      while (absentProofs.size() > WriterVote.MAX_ABSENT_PROOFS) {
-        absentProofs.removeFirst();
-      }
       listener.run();
     }
   }

@@ -1,22 +1,17 @@
 package io.crosscut.agent.election;
 
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.agent.divergence.CopyTracker;
-import io.crosscut.agent.divergence.EarlierLossDetector;
-import io.crosscut.agent.divergence.ForkDetector;
-import io.crosscut.agent.divergence.LossRecorder;
-import io.crosscut.agent.divergence.LostWritesReports;
+import io.crosscut.agent.divergence.LossReporter;
 import io.crosscut.agent.shipping.ReplicaGroups;
 import io.crosscut.agent.source.SourceContext;
-import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
-import io.crosscut.connector.source.ProofAuthenticator;
 import io.crosscut.platform.Clock;
-import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
@@ -28,17 +23,14 @@ import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
 import io.crosscut.protocol.message.WriterProtocol.WriterHost;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
-import io.crosscut.protocol.topology.KnownLosses;
+import io.crosscut.protocol.topology.LostProofs;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange;
-import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,9 +60,7 @@ public final class WriterElection {
   private final ReplicaGroups groups;
   private final Runnable listener;
   private final CopyTracker copies;
-  private final EarlierLossDetector earlierLosses;
-  private final LossRecorder lossRecorder;
-  private final ForkDetector fork;
+  private final LossReporter losses;
   private final VoteWithdrawal withdrawal;
   private final TakeoverConfirmation takeover;
   private final @Nullable Marker startMarker;
@@ -93,7 +83,7 @@ public final class WriterElection {
   private long uncontestedSinceNanos;
   private long votedSinceNanos;
   private boolean representsSource;
-  private OptionalLong lastIntactEpoch = OptionalLong.empty();
+
   private boolean inspecting;
   private boolean claimsDue;
 
@@ -107,12 +97,10 @@ public final class WriterElection {
     this.listener = listener;
     clock = context.platform().clock();
     process = groups.getProcess();
-    earlierLosses = new EarlierLossDetector(clock, groups);
-    lossRecorder = new LossRecorder(clock);
-    fork = new ForkDetector(clock, groups);
     withdrawal = new VoteWithdrawal(clock);
     takeover = new TakeoverConfirmation(context, process);
-    copies = new CopyTracker(clock, context.source()::comparePositions);
+    copies = new CopyTracker();
+    losses = new LossReporter(clock, copies);
     MarkerEntry lastEntry = context.journal().getLastEntry();
     startMarker = lastEntry == null ? null : lastEntry.marker();
     uncontestedSinceNanos = clock.getMonotonicNanos();
@@ -187,35 +175,26 @@ public final class WriterElection {
   }
 
   /**
-   * Returns a cut that was saved before the loss, if the standbys' manifests may be from after it:
-   * only an earlier writer's tail has revealed the loss, this source has taken writes since a
-   * writer elsewhere replaced it, or it is a copy that may have run beside the last writer.
+   * Returns the last cut up to {@code savedEpoch} at which this diverged source is known to have
+   * been intact. A copy at another location may have run beside the last writer since any marker in
+   * its journal, unless it is an empty disk, which serves nothing.
    */
-  public OptionalLong findLastIntactEpoch() {
-    SourceInspection result = inspection;
-    if (history == null || result == null) {
-      return lastIntactEpoch;
-    }
-    SequenceId sequence = history.getCurrentSequence();
-    List<LastWriter> formerWriters =
-        witnesses
-            .streamPredecessors()
-            .flatMap(writer -> Stream.ofNullable(writer.formerWriter()))
-            .filter(
-                former ->
-                    former.sequence().equals(sequence)
-                        && former.location().equals(process.location))
-            .toList();
-    LongStream.Builder epochs = LongStream.builder();
-    lastIntactEpoch.ifPresent(epochs);
-    formerWriters.stream()
-        .filter(former -> result.isPast(context.source(), former.tail()))
-        .mapToLong(LastWriter::savedEpoch)
-        .forEach(epochs);
-    if (formerWriters.isEmpty() && isRelocated() && !result.isEmptyDisk()) {
-      epochs.add(fork.getLastClosedEpoch());
-    }
-    return epochs.build().min();
+  public long limitIntactEpoch(long savedEpoch) {
+    SourceInspection result = requireNonNull(inspection);
+    long tailEpoch =
+        result.lostPredecessors().stream()
+            .mapToLong(LastWriter::savedEpoch)
+            .max()
+            .orElse(savedEpoch);
+    long copyEpoch = isRelocated() && !result.isEmptyDisk() ? result.trimmedEpoch() : savedEpoch;
+    return Math.min(savedEpoch, Math.min(tailEpoch, copyEpoch));
+  }
+
+  /** Returns the ends of the earlier writers' logs that this source lacks. */
+  public List<Proof> listLostTails() {
+    return requireNonNull(inspection).lostPredecessors().stream()
+        .map(lost -> LostProofs.createTailProof(lost.tail(), lost.savedEpoch(), lost.savedEpoch()))
+        .toList();
   }
 
   public List<RefusedCopy> listRefusedCopies() {
@@ -224,75 +203,35 @@ public final class WriterElection {
         : List.of();
   }
 
-  /** Returns the changes about copies of the source that the topology does not show yet. */
-  public List<? extends TopologyChange> listChanges() {
-    if (history == null) {
+  /**
+   * Returns the changes about lost writes that are due, and that the topology does not show yet.
+   */
+  public List<TopologyChange> listChanges() {
+    SourceHistory source = history;
+    if (source == null || inspection == null || !mayReportLosses(source)) {
       return List.of();
     }
-    List<TopologyChange> changes = new ArrayList<>(listReports(history, false));
-    if (priority != Priority.WRITER || inspection == null) {
-      return changes;
+    List<TopologyChange> changes =
+        new ArrayList<>(
+            losses.pollChanges(source, witnesses.streamVotes().toList(), inspection.lostWrites()));
+    if (process.elected) {
+      LossReporter.findInvalidCutsReport(source, context.access().getLastValidEpoch())
+          .ifPresent(changes::add);
     }
-    // The reports come first, so that the cuts that depend on a copy's writes are flagged
-    // throughout.
-    if (changes.isEmpty()) {
-      copies.findWithdrawal(history, process.location).ifPresent(changes::add);
+    if (priority == Priority.WRITER) {
+      copies.findWithdrawal(source, process.location).ifPresent(changes::add);
     }
-    List<LostWrites> provenLosses =
-        LostWritesReports.restoreDetectionEpochs(inspection.lostWrites(), history).stream()
-            .filter(loss -> !loss.isUnconfirmed() || earlierLosses.needsReport(loss))
-            .toList();
-    lossRecorder.pollChange(provenLosses, history).ifPresent(changes::add);
     return changes;
   }
 
-  private List<ReportCopy> listReports(SourceHistory source, boolean includesDeferred) {
-    long acknowledgedEpoch =
-        witnesses.streamVotes().mapToLong(WriterVote::acknowledgedEpoch).reduce(0, Math::max);
-    List<ReportCopy> reports =
-        new ArrayList<>(copies.listReports(source, includesDeferred, acknowledgedEpoch));
-    // The clients of the writer also present their proofs to an old image, which lacks them.
-    if (inspection != null && (priority == Priority.WRITER || source.isCurrentGenerationBroken())) {
-      List<LostWrites> losses =
-          LostWritesReports.restoreDetectionEpochs(inspection.lostWrites(), source);
-      LostWritesReports.findReport(
-              losses, earlierLosses.detectEarlierLosses(losses, source), source, acknowledgedEpoch)
-          .ifPresent(reports::add);
-      witnesses
-          .streamVotes()
-          .flatMap(vote -> Stream.ofNullable(vote.missingDependency()))
-          .filter(missing -> !missing.isRecordedIn(source, acknowledgedEpoch))
-          .findFirst()
-          .ifPresent(missing -> reports.add(missing.createReport(source)));
-    }
-    findInvalidCutsReport(source).ifPresent(reports::add);
-    return reports;
-  }
-
-  /** Flags the cuts with wrong data that precede a break which was reported for another cause. */
-  private Optional<ReportCopy> findInvalidCutsReport(SourceHistory source) {
-    long lastValidEpoch =
-        Math.max(context.access().getLastValidEpoch(), source.getFirstEpoch() - 1);
-    return source
-        .findCurrentBreak()
-        .filter(current -> process.elected && lastValidEpoch < current.lastClosedEpoch())
-        .map(
-            current ->
-                new ReportCopy(
-                    source.getName(),
-                    current.generation(),
-                    lastValidEpoch,
-                    "its cuts after "
-                        + lastValidEpoch
-                        + " can have wrong data, such as streams under other names",
-                    0))
-        .filter(report -> source.findCopyBreak(report.detail()).isEmpty());
+  /** The clients of the writer also present their proofs to an old image, which lacks them. */
+  private boolean mayReportLosses(SourceHistory source) {
+    return priority == Priority.WRITER || (process.elected && source.isCurrentGenerationBroken());
   }
 
   /**
-   * A process that lacks records may be an image that has taken writes since any of its markers,
-   * unless the {@link ForkDetector} has found its log in the backup. No cut depends on an empty
-   * disk, which serves nothing.
+   * A process that lacks records may be an image that has taken writes since any of its markers. No
+   * cut depends on an empty disk, which serves nothing.
    */
   private @Nullable UnreportedBreak findUnreportedBreak(
       SourceHistory source, SourceInspection result) {
@@ -305,18 +244,14 @@ public final class WriterElection {
               || source.isCurrentGenerationBroken()
               || result.isEmptyDisk()
           ? null
-          : new UnreportedBreak(
-              Math.max(
-                  Math.max(result.trimmedEpoch(), fork.getLastClosedEpoch()),
-                  source.getFirstEpoch() - 1),
-              false);
+          : new UnreportedBreak(Math.max(result.trimmedEpoch(), source.getFirstEpoch() - 1));
     }
-    List<ReportCopy> reports = listReports(source, true);
-    return reports.isEmpty()
-        ? null
-        : new UnreportedBreak(
-            reports.stream().mapToLong(ReportCopy::lastClosedEpoch).min().orElseThrow(),
-            reports.stream().allMatch(report -> report.replacedEpoch() != 0));
+    return losses.listAlerts(source, List.of(), result.lostWrites()).stream()
+        .flatMap(alert -> alert.proofs().stream())
+        .map(Proof::savedEpoch)
+        .min(Long::compare)
+        .map(UnreportedBreak::new)
+        .orElse(null);
   }
 
   private void renewClaims() {
@@ -396,24 +331,13 @@ public final class WriterElection {
         groups.listResponsibleGroups().stream()
             .anyMatch(group -> group.canDetectRollback(source.getCurrentSequence().generation()));
     long knownSavedEpoch = Math.max(0, groups.findSavedEpoch());
-    List<Proof> absentProofs =
-        witnesses.listBallots().stream()
-            .filter(_ -> priority == Priority.WRITER)
-            .flatMap(ballot -> ballot.listAbsentProofs().stream())
-            .distinct()
-            .toList();
-    recordAbsentProofs(absentProofs, knownSavedEpoch + 1, source);
-    long closedEpoch = priority == Priority.WRITER ? 0 : fork.getLastClosedEpoch();
     inspecting = true;
     context
         .access()
         .submitDespiteDivergence(
-            () -> {
-              context.source().forwardProofs(absentProofs);
-              context.source().raiseClosedEpoch(closedEpoch);
-              return SourceInspection.inspectSource(
-                  context, source, markers, votes.values(), competitors);
-            },
+            () ->
+                SourceInspection.inspectSource(
+                    context, source, markers, votes.values(), competitors),
             result -> {
               inspecting = false;
               inspection = result;
@@ -428,27 +352,6 @@ public final class WriterElection {
               }
             },
             () -> inspecting = false);
-  }
-
-  private void recordAbsentProofs(List<Proof> proofs, long detectionEpoch, SourceHistory source) {
-    if (proofs.stream().noneMatch(proof -> KnownLosses.isWithinBreak(source, proof))) {
-      return;
-    }
-    ProofAuthenticator authenticator =
-        new ProofAuthenticator(context.config().clusterId(), source.timeline(), source.getName());
-    context
-        .access()
-        .submitDespiteDivergence(
-            () ->
-                context.source().findEpochKey().stream()
-                    .flatMap(
-                        key ->
-                            proofs.stream()
-                                .filter(
-                                    proof -> authenticator.computeMac(key, proof) == proof.mac()))
-                    .toList(),
-            authentic -> lossRecorder.addAbsentProofs(authentic, detectionEpoch, source),
-            () -> {});
   }
 
   private void applyInspection(
@@ -469,12 +372,10 @@ public final class WriterElection {
     if (priority == Priority.WRITER) {
       createCandidate()
           .filter(self -> self.tail() != null)
-          .ifPresent(self -> takeover.consumeConfirmation(LastWriter.fromCandidate(self, null)));
+          .ifPresent(self -> takeover.consumeConfirmation(LastWriter.fromCandidate(self)));
       result
           .competitors()
           .forEach(competitor -> copies.recordCompetitor(competitor, result.journalEnd(), source));
-    } else if (isRelocated() && !source.isCurrentGenerationBroken()) {
-      fork.compareLog(result, startMarker, savedEpoch, source);
     }
     copies.retainCopies(
         witnesses
@@ -510,21 +411,10 @@ public final class WriterElection {
   }
 
   private void recordLoss(SourceInspection result) {
-    Marker tail = result.tail();
-    for (LastWriter lost : result.lostPredecessors()) {
-      if (process.elected) {
-        lossRecorder.addLostTail(lost);
-      }
-      lastIntactEpoch = OptionalLong.of(Math.max(lost.savedEpoch(), lastIntactEpoch.orElse(0)));
-      if (forkTail == null) {
-        forkTail = tail;
-      }
-    }
     if (context.access().getDivergence().isEmpty()) {
       forkTail = null;
-    }
-    if (result.isMarkerMissing() || context.access().getDivergence().isEmpty()) {
-      lastIntactEpoch = OptionalLong.empty();
+    } else if (forkTail == null && !result.lostPredecessors().isEmpty()) {
+      forkTail = result.tail();
     }
   }
 
@@ -603,14 +493,7 @@ public final class WriterElection {
                     .isPresent());
   }
 
-  private boolean isOutdated() {
-    return priority == Priority.OUTDATED || isRefused();
-  }
-
   private void sendClaims() {
-    if (isOutdated() && inspection != null && inspection.tail() != null) {
-      witnesses.recordSentTail(inspection.tail());
-    }
     createCandidate()
         .filter(_ -> !withdrawal.isActive())
         .ifPresent(
@@ -643,7 +526,6 @@ public final class WriterElection {
                 ranConcurrentlyWithWriter,
                 unreportedBreak,
                 inspection.journalEnd(),
-                new WriterHost(clock.getBootId(), process.macAddresses, List.of()),
-                isOutdated() ? witnesses.listSentTailHashes() : List.of()));
+                new WriterHost(clock.getBootId(), process.macAddresses, List.of())));
   }
 }

@@ -5,7 +5,6 @@ import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import io.crosscut.agent.shipping.ReplicaGroup;
 import io.crosscut.agent.shipping.ReplicaGroups;
 import io.crosscut.agent.source.SourceContext;
-import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
@@ -15,7 +14,6 @@ import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
-import io.crosscut.protocol.topology.HistoryBreak;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,20 +56,6 @@ final class WriterWitnesses {
 
   void sendClaims(Function<Ballot, Message> claimFactory) {
     listSenders().forEach((ballot, sender) -> sender.accept(claimFactory.apply(ballot)));
-  }
-
-  void recordSentTail(Marker tail) {
-    long tailHash = HistoryBreak.hashTail(tail.positions().getFirst());
-    listBallots().forEach(ballot -> ballot.recordSentTail(tailHash));
-  }
-
-  /** See {@link Candidate#earlierTailHashes}. */
-  List<Long> listSentTailHashes() {
-    return listBallots().stream()
-        .flatMap(ballot -> ballot.listSentTailHashes().stream())
-        .distinct()
-        .limit(HistoryBreak.MAX_EARLIER_TAIL_COUNT)
-        .toList();
   }
 
   /** Counts the granted votes of the coordinators that know the last writer. */

@@ -346,19 +346,18 @@ public final class GenerationController {
     List<NewestMarker> markers = listNewestMarkers();
     if (groups.listResponsibleGroups().stream()
         .allMatch(group -> group.listAcknowledgements().size() >= QUORUM)) {
-      long lastClosedEpoch =
-          markers.stream().mapToLong(NewestMarker::savedEpoch).reduce(0, Math::max);
-
-      lastClosedEpoch =
-          Math.min(lastClosedEpoch, election.findLastIntactEpoch().orElse(lastClosedEpoch));
-      lastClosedEpoch = Math.min(lastClosedEpoch, context.access().getLastValidEpoch());
+      long lastValidEpoch = context.access().getLastValidEpoch();
+      long markerEpoch = markers.stream().mapToLong(NewestMarker::epoch).reduce(0, Math::max);
+      long savedEpoch = markers.stream().mapToLong(NewestMarker::savedEpoch).reduce(0, Math::max);
       changeSender.accept(
           new ReportBreak(
               source.getName(),
               source.generations().getLast().firstEpoch(),
               source.placement().getAssignmentEpoch(),
-              Math.max(lastClosedEpoch, source.getFirstEpoch() - 1),
-              detail + CopyTracker.describeReporter(groups.getProcess().location)));
+              Math.max(Math.min(markerEpoch, lastValidEpoch), source.getFirstEpoch() - 1),
+              detail + CopyTracker.describeReporter(groups.getProcess().location),
+              Math.max(election.limitIntactEpoch(savedEpoch), source.getFirstEpoch() - 1),
+              election.listLostTails()));
     }
   }
 }

@@ -15,7 +15,6 @@ import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.CatalogProtocol.Deltas;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
-import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
 import io.crosscut.protocol.message.EvidenceProtocol.FinalMarker;
 import io.crosscut.protocol.message.EvidenceProtocol.LateEvidence;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
@@ -29,7 +28,6 @@ import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.session.StripeSelector;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +85,6 @@ public final class StandbyLink {
   private long recentDelayNanos;
   private long receivingDelayNanos;
   private boolean timelineSealed;
-  private Map.@Nullable Entry<Long, Verdicts> lastVerdicts;
 
   /** A data connection has opened since the last acknowledgement. */
   private boolean hasUnconfirmedConnection;
@@ -153,15 +150,6 @@ public final class StandbyLink {
     if (controlDialer.getQueuedBytes() < MAX_QUEUED_CONTROL_BYTES) {
       controlDialer.send(message);
     }
-  }
-
-  /**
-   * Returns the node's answer to request {@code requestId}, if that is its latest check of proofs.
-   */
-  public Optional<Verdicts> findVerdicts(long requestId) {
-    return Optional.ofNullable(lastVerdicts)
-        .filter(reply -> reply.getKey() == requestId)
-        .map(Map.Entry::getValue);
   }
 
   /** Returns the node's latest acknowledgement on the current connection. */
@@ -317,8 +305,7 @@ public final class StandbyLink {
       } else if (message instanceof Reply reply
           && reply.answer() instanceof Deltas(List<Delta> deltas)) {
         listener.onDeltas(deltas);
-      } else if (message instanceof Reply(long id, Verdicts answer)) {
-        lastVerdicts = Map.entry(id, answer);
+
       } else if (message instanceof TimelineSealed) {
         timelineSealed = true;
       } else if (message instanceof FinalMarker(MarkerEntry entry)) {

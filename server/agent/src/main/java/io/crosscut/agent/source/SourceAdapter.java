@@ -20,7 +20,6 @@ import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MarkerProgressStore;
 import io.crosscut.connector.source.Position;
-import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.Sealing;
 import io.crosscut.connector.source.Source;
@@ -331,12 +330,6 @@ public final class SourceAdapter {
   public void retainUnsavedFrom(@Nullable Marker savedMarker) throws IOException {
     if (source instanceof LossEvidence capability) {
       runAction("record the saved cut", () -> capability.retainUnsavedFrom(savedMarker));
-    }
-  }
-
-  public void forwardProofs(List<Proof> proofs) throws IOException {
-    if (!proofs.isEmpty() && source instanceof LossEvidence capability) {
-      runAction("forward proofs", () -> capability.forwardProofs(proofs));
     }
   }
 

@@ -21,8 +21,8 @@ import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.topology.Generation.Cause;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.topology.TopologyChange.FlagCuts;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
-import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
 import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
@@ -174,7 +174,7 @@ class GenerationControllerTest {
   }
 
   @Test
-  void reportsABreakAfterTheSavedCutOfTheManifestsAndAwaitsAReseed() {
+  void reportsABreakAfterTheNewestMarkerAndAwaitsAReseed() {
     cluster.openEpochs(10);
     cluster.newestMarker = new NewestMarker(9, 1, 0, 6);
     startAgent();
@@ -184,7 +184,11 @@ class GenerationControllerTest {
     assertThat(cluster.changes)
         .singleElement()
         .isInstanceOfSatisfying(
-            ReportBreak.class, report -> assertThat(report.lastClosedEpoch()).isEqualTo(6));
+            ReportBreak.class,
+            report ->
+                assertThat(report)
+                    .returns(9L, ReportBreak::lastClosedEpoch)
+                    .returns(6L, ReportBreak::lastIntactEpoch));
 
     cluster.commitChange(cluster.changes.getFirst());
     assertThat(cluster.changes).isEmpty();
@@ -273,7 +277,7 @@ class GenerationControllerTest {
     assertThat(cluster.changes)
         .as("changes after the later break")
         .singleElement()
-        .isInstanceOf(ReportCopy.class);
+        .isInstanceOf(FlagCuts.class);
     cluster.commitChange(cluster.changes.iterator().next());
     cluster.changes.clear();
     cluster.openEpochs(4);

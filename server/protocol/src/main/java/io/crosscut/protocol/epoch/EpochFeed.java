@@ -36,7 +36,6 @@ import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange;
-import io.crosscut.protocol.topology.TopologyChange.RecordLosses;
 import io.crosscut.protocol.topology.TopologyPatch;
 import io.crosscut.protocol.topology.TopologyVersion;
 import java.io.IOException;
@@ -186,11 +185,6 @@ public final class EpochFeed {
 
   /** Sends {@code change} once. Repeat it until a topology shows the result. */
   public void sendChange(TopologyChange change) {
-    if (change instanceof RecordLosses
-        && links.stream()
-            .anyMatch(link -> link.isConnectedBelowProtocol(RecordLosses.MIN_PROTOCOL))) {
-      return;
-    }
     broadcastMessage(new ChangeTopology(change));
   }
 

@@ -11,7 +11,7 @@ import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.metrics.AgeHistory;
-import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.Topology;
 import java.util.List;
 import java.util.Map;
@@ -230,8 +230,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * @param catalogRecovering the node has not caught up with the catalog log
    * @param lostCuts what a catalog node knows to be missing on every reporting node of a group
    * @param ownLostCuts what is lost if this node is the only one left
-   * @param overdueBreaks those that a standby of any group knows, and the topology lacks
-   * @param pendingBreaks like {@code overdueBreaks}, but the timeout for their commit is running
+   * @param alerts those that a standby of any group knows, and the topology lacks
    */
   record StorageReport(
       int topologyTimeline,
@@ -245,8 +244,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       boolean catalogRecovering,
       LostCuts lostCuts,
       LostCuts ownLostCuts,
-      List<HistoryBreak> overdueBreaks,
-      List<HistoryBreak> pendingBreaks) {}
+      List<LossAlert> alerts) {}
 
   /**
    * One source as a standby sees it.

@@ -2,27 +2,27 @@ package io.crosscut.protocol.message;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which cuts may not be causally closed. A break flags the cuts after its last closed one, through
- * the first acknowledged cut that follows its generation.
- *
- * @param pendingBreaks those of {@code flags} that come from a recent claim, which the source's
- *     writer may still refute. A reader that can wait does so until they are resolved
+ * Which cuts may not be causally closed (rule 21). A break flags the cuts after its last closed
+ * one, through the first acknowledged cut that follows it. An alert acts as a break from the first
+ * untracked write that may depend on its loss.
  */
-public record CutFlags(List<Flag> flags, List<HistoryBreak> pendingBreaks) {
+public record CutFlags(List<Flag> flags, List<Alert> alerts) {
   public static final CutFlags NONE = new CutFlags(List.of());
 
-  /** The report epoch of a break that comes from a claim, and that no acknowledgement ends. */
-  public static final long CLAIM_REPORT_EPOCH = 1;
+  private static final String UNTRACKED_WRITES = "; an untracked write may depend on them";
 
   /**
    * The cuts that one break flags.
@@ -34,17 +34,39 @@ public record CutFlags(List<Flag> flags, List<HistoryBreak> pendingBreaks) {
       @JsonUnwrapped HistoryBreak historyBreak,
       @JsonIgnore long lastBrokenEpoch,
       @Nullable Long lastFlaggedEpoch) {
-    boolean coversCut(long epoch) {
+    public boolean coversCut(long epoch) {
       return epoch > historyBreak.lastClosedEpoch()
           && (lastFlaggedEpoch == null || epoch <= lastFlaggedEpoch);
     }
+
+    private Flag selectSavedClosedCut(IntervalSet savedEpochs) {
+      long epoch =
+          savedEpochs.intersect(IntervalSet.ofRange(1, historyBreak.lastClosedEpoch())).getLast();
+      return epoch == 0
+          ? this
+          : new Flag(historyBreak.withLastClosedEpoch(epoch), lastBrokenEpoch, lastFlaggedEpoch);
+    }
+
+    private boolean includesFlag(Flag other) {
+      return historyBreak.source().equals(other.historyBreak.source())
+          && historyBreak.lastClosedEpoch() <= other.historyBreak.lastClosedEpoch()
+          && (lastFlaggedEpoch == null
+              || (other.lastFlaggedEpoch != null && other.lastFlaggedEpoch <= lastFlaggedEpoch));
+    }
   }
+
+  /**
+   * An alert and its end.
+   *
+   * @param acknowledgedEpoch the first acknowledged cut after the report; null without one
+   */
+  public record Alert(LossAlert loss, @Nullable Long acknowledgedEpoch) {}
 
   public CutFlags(List<Flag> flags) {
     this(flags, List.of());
   }
 
-  /** Returns only the committed flags. A reader must add those of the standbys' claims. */
+  /** Returns the flags of the breaks. A reader must also call {@link #addAlerts}. */
   public static CutFlags create(Topology topology, Retention retention) {
     List<Flag> flags = new ArrayList<>();
     for (SourceHistory source : topology.sources()) {
@@ -60,76 +82,60 @@ public record CutFlags(List<Flag> flags, List<HistoryBreak> pendingBreaks) {
     return new CutFlags(flags);
   }
 
-  private static Flag createFlag(
-      HistoryBreak historyBreak, long lastBrokenEpoch, Retention retention) {
-    return new Flag(
-        historyBreak,
-        lastBrokenEpoch,
-        retention.getPolicy().acknowledgedEpochs().stream()
-            .filter(epoch -> epoch > lastBrokenEpoch)
-            .findFirst()
-            .orElse(null));
-  }
-
   /** Removes the breaks of each ended timeline that saved no cut after their last closed one. */
   public CutFlags removeDroppedBreaks(Topology topology, Watermark watermark) {
     List<Flag> remaining = new ArrayList<>(flags);
     for (SourceHistory source : topology.sources()) {
-      if (source.timeline() < watermark.timeline() && !source.breaks().isEmpty()) {
-        long finalEpoch = watermark.savedEpochs().intersect(topology.getEpochsOf(source)).getLast();
-        // Standbys that saved no cut of the timeline do not know where it ended.
-        remaining.removeIf(
-            flag ->
-                finalEpoch > 0
-                    && finalEpoch <= flag.historyBreak().lastClosedEpoch()
-                    && source.breaks().contains(flag.historyBreak()));
-      }
+      remaining.removeIf(
+          flag ->
+              source.breaks().contains(flag.historyBreak())
+                  && hasEndedBy(
+                      topology, watermark, source, flag.historyBreak().lastClosedEpoch()));
     }
-    return new CutFlags(remaining, pendingBreaks);
+    return new CutFlags(remaining, alerts);
   }
 
-  /** Adds each source's earliest of {@code breaks}, unless an open flag covers its cuts. */
-  public CutFlags addOverdueBreaks(List<HistoryBreak> breaks) {
-    return addOverdueBreaks(breaks, Retention.NONE);
+  /** Adds {@code losses}, and the flags that they cause. */
+  public CutFlags addAlerts(
+      Topology topology, Retention retention, Watermark watermark, List<LossAlert> losses) {
+    List<Flag> allFlags = new ArrayList<>(flags);
+    List<Alert> allAlerts = new ArrayList<>(alerts);
+    for (LossAlert loss :
+        losses.stream().sorted(Comparator.comparingLong(LossAlert::lastIntactEpoch)).toList()) {
+      SourceHistory source = topology.findSource(loss.timeline(), loss.source()).orElse(null);
+      if (source == null || hasEndedBy(topology, watermark, source, loss.lastIntactEpoch())) {
+        continue;
+      }
+      Alert alert = new Alert(loss, findAcknowledgement(retention, loss.reportEpoch()));
+      if (allAlerts.stream().noneMatch(known -> isSameReport(known, alert))) {
+        allAlerts.add(alert);
+      }
+      IntervalSet untrackedCuts = watermark.untrackedCuts().intersect(topology.getEpochsOf(source));
+      long firstEpoch = untrackedCuts.findFirstPresent(loss.lastIntactEpoch() + 1);
+      Flag flag =
+          new Flag(
+              HistoryBreak.createFromCopy(
+                  loss.source(),
+                  loss.reportEpoch(),
+                  firstEpoch - 1,
+                  loss.detail() + UNTRACKED_WRITES),
+              loss.reportEpoch(),
+              alert.acknowledgedEpoch());
+      if (firstEpoch <= watermark.epoch()
+          && flag.coversCut(firstEpoch)
+          && allFlags.stream().noneMatch(known -> known.includesFlag(flag))) {
+        allFlags.add(flag);
+      }
+    }
+    return new CutFlags(allFlags, allAlerts);
   }
 
   /**
-   * Also applies the acknowledgements of {@code retention} to the losses that standbys have proven.
+   * Lowers each last closed cut to the newest of {@code savedEpochs}. That flags no further one.
    */
-  public CutFlags addOverdueBreaks(List<HistoryBreak> breaks, Retention retention) {
-    List<Flag> extended = new ArrayList<>(flags);
-    breaks.stream()
-        .distinct()
-        .sorted(Comparator.comparingLong(HistoryBreak::lastClosedEpoch))
-        .forEach(
-            added -> {
-              if (new CutFlags(extended)
-                  .listUnacknowledged().stream()
-                      .map(Flag::historyBreak)
-                      .noneMatch(
-                          known ->
-                              known.source().equals(added.source())
-                                  && known.lastClosedEpoch() <= added.lastClosedEpoch())) {
-                extended.add(
-                    added.isFromCopy() && added.getReportEpoch() > CLAIM_REPORT_EPOCH
-                        ? createFlag(added, added.getReportEpoch(), retention)
-                        : new Flag(added, Topology.MAX_EPOCH, null));
-              }
-            });
-    return new CutFlags(extended, pendingBreaks);
-  }
-
-  /** Acts like {@link #addOverdueBreaks}, and makes the added breaks the pending ones. */
-  public CutFlags addPendingBreaks(List<HistoryBreak> breaks) {
-    List<Flag> extended = addOverdueBreaks(breaks).flags();
+  public CutFlags selectSavedClosedCuts(IntervalSet savedEpochs) {
     return new CutFlags(
-        extended, extended.stream().skip(flags.size()).map(Flag::historyBreak).toList());
-  }
-
-  /** Returns whether cut {@code epoch} is flagged, but only by {@code pendingBreaks}. */
-  public boolean isFlagPending(long epoch) {
-    List<HistoryBreak> breaks = listBreaks(epoch);
-    return !breaks.isEmpty() && pendingBreaks.containsAll(breaks);
+        flags.stream().map(flag -> flag.selectSavedClosedCut(savedEpochs)).toList(), alerts);
   }
 
   /** Returns the breaks because of which cut {@code epoch} may not be closed. */
@@ -137,22 +143,65 @@ public record CutFlags(List<Flag> flags, List<HistoryBreak> pendingBreaks) {
     return flags.stream().filter(flag -> flag.coversCut(epoch)).map(Flag::historyBreak).toList();
   }
 
+  /** Returns the alerts whose lost writes cut {@code epoch} may lack, unless it is acknowledged. */
+  public List<LossAlert> listAlerts(long epoch) {
+    return alerts.stream()
+        .filter(alert -> alert.loss().lastIntactEpoch() < epoch)
+        .filter(alert -> alert.acknowledgedEpoch() == null || epoch <= alert.acknowledgedEpoch())
+        .map(Alert::loss)
+        .toList();
+  }
+
   /** Returns the flags that extend to every new cut. */
   public List<Flag> listUnacknowledged() {
     return flags.stream().filter(flag -> flag.lastFlaggedEpoch() == null).toList();
   }
 
+  public List<LossAlert> listUnacknowledgedAlerts() {
+    return listAlerts(Long.MAX_VALUE);
+  }
+
+  /** Several standbys raise an alert for one report, each with its own epochs. */
+  private static boolean isSameReport(Alert first, Alert second) {
+    return first.loss().source().equals(second.loss().source())
+        && first.loss().detail().equals(second.loss().detail())
+        && Objects.equals(first.acknowledgedEpoch(), second.acknowledgedEpoch());
+  }
+
+  private static Flag createFlag(
+      HistoryBreak historyBreak, long lastBrokenEpoch, Retention retention) {
+    return new Flag(historyBreak, lastBrokenEpoch, findAcknowledgement(retention, lastBrokenEpoch));
+  }
+
+  /** Returns the first acknowledged cut after {@code epoch}. */
+  private static @Nullable Long findAcknowledgement(Retention retention, long epoch) {
+    return retention.getPolicy().acknowledgedEpochs().stream()
+        .filter(acknowledged -> acknowledged > epoch)
+        .findFirst()
+        .orElse(null);
+  }
+
   /**
-   * Returns the last epoch before the reseed or promotion that follows {@code historyBreak}, or
-   * {@link Topology#MAX_EPOCH} without one. A copy's break lasts until its latest report.
+   * Returns whether a promotion has ended the timeline of {@code source} up to cut {@code epoch}.
+   */
+  private static boolean hasEndedBy(
+      Topology topology, Watermark watermark, SourceHistory source, long epoch) {
+    if (source.timeline() >= watermark.timeline()) {
+      return false;
+    }
+    long finalEpoch = watermark.savedEpochs().intersect(topology.getEpochsOf(source)).getLast();
+    // Standbys that saved no cut of the timeline do not know where it ended.
+    return finalEpoch > 0 && finalEpoch <= epoch;
+  }
+
+  /**
+   * Returns the last cut whose acknowledgement does not end {@code historyBreak}. A divergence
+   * lasts until the next reseed or promotion, so this is {@link Topology#MAX_EPOCH} without one.
    */
   private static long findLastBrokenEpoch(
       Topology topology, SourceHistory source, HistoryBreak historyBreak) {
-    return historyBreak.isFromCopy()
-        ? historyBreak.getReportEpoch()
-        : topology
-            .getEpochsOf(
-                new SequenceId(source.getName(), source.timeline(), historyBreak.generation(), 0))
-            .getLast();
+    SequenceId ended =
+        new SequenceId(source.getName(), source.timeline(), historyBreak.generation(), 0);
+    return Math.max(historyBreak.getReportEpoch(), topology.getEpochsOf(ended).getLast());
   }
 }

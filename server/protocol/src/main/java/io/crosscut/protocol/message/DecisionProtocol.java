@@ -118,7 +118,8 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   /**
    * Has no effect if the timeline already has a promotion.
    *
-   * @param unreportedBreaks see {@link Retention.Policy}; absent in the logs of version 1.0.0
+   * @param unreportedBreaks see {@link Retention.Policy}; present only in the logs of earlier
+   *     releases
    * @param updatesRetention whether it raises {@link Retention#version}; set by the catalog's
    *     leader, unless that has protocol 3 or lower
    */
@@ -126,8 +127,8 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
       Promotion promotion, @Nullable List<HistoryBreak> unreportedBreaks, boolean updatesRetention)
       implements LogOperation {
     /** Creates an operator's request. */
-    public CommitPromotion(Promotion promotion, @Nullable List<HistoryBreak> unreportedBreaks) {
-      this(promotion, unreportedBreaks, false);
+    public CommitPromotion(Promotion promotion) {
+      this(promotion, null, false);
     }
   }
 
@@ -192,15 +193,10 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
    * @param sealId the node's acknowledged seal request, if that is known to have lasted until the
    *     fence
    * @param verifiedSealIds the {@link Fence#sealIds} that the node has accepted
-   * @param unreportedBreaks at most one for each source of the node's group, without a report epoch
    * @param processId changes with each start of the node; 0 before protocol 4
    */
   record Fenced(
-      Watermark watermark,
-      @Nullable Long sealId,
-      List<Long> verifiedSealIds,
-      List<HistoryBreak> unreportedBreaks,
-      long processId)
+      Watermark watermark, @Nullable Long sealId, List<Long> verifiedSealIds, long processId)
       implements Outcome {}
 
   /**

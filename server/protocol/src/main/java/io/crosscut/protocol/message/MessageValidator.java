@@ -20,7 +20,6 @@ import io.crosscut.protocol.message.EpochProtocol.SourceHint;
 import io.crosscut.protocol.message.EpochProtocol.StandbyBeacon;
 import io.crosscut.protocol.message.GroupProtocol.CatalogUpdate;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
-import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
@@ -92,8 +91,6 @@ public final class MessageValidator {
           isValidTimeline(update.timeline())
               && isValidWatermark(update.watermark())
               && isValidRetention(update.retention());
-      case MissingCuts report ->
-          haveReportEpochs(report.overdueBreaks()) && haveReportEpochs(report.pendingBreaks());
       case DecisionRequest(_, CommitPromotion commit, _, _) ->
           isValidPromotion(commit.promotion())
               && haveReportEpochs(requireNonNullElse(commit.unreportedBreaks(), List.of()));

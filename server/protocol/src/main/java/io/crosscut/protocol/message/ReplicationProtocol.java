@@ -7,7 +7,7 @@ import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.message.ShippingProtocol.Inventory;
-import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -95,8 +95,7 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    * @param intactDeltas what it has of the generations of {@code cuts}
    * @param foreignCopies the restorable cuts that the sender has of a moved source, although
    *     another group is responsible for them
-   * @param overdueBreaks those that the sender knows from claims, and that no commit has followed
-   * @param pendingBreaks like {@code overdueBreaks}, but the timeout for the commit is running
+   * @param alerts those that the sender knows, and its topology lacks
    * @param expiryCheck null from a node of protocol 3
    */
   record MissingCuts(
@@ -104,8 +103,7 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
       LostCuts cuts,
       List<IntactDeltas> intactDeltas,
       Map<String, IntervalSet> foreignCopies,
-      List<HistoryBreak> overdueBreaks,
-      List<HistoryBreak> pendingBreaks,
+      List<LossAlert> alerts,
       @Nullable ExpiryCheckResult expiryCheck)
       implements ReplicationProtocol {}
 

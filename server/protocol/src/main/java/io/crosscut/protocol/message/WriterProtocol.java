@@ -7,8 +7,8 @@ import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
-import io.crosscut.protocol.topology.HistoryBreak;
-import io.crosscut.protocol.topology.MissingDependency;
+import io.crosscut.protocol.topology.LossAlert;
+import io.crosscut.protocol.topology.UnclosedCuts;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -55,12 +55,9 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param trimmedEpoch the epoch before the journal's first marker
    * @param hasOwnWrites its log has grown since it was found to lack a writer's tail
    * @param ranConcurrentlyWithWriter a writer has seen this process running
-   * @param unreportedBreak null unless the process has evidence of a break that its topology lacks
+   * @param unreportedBreak null unless the process has evidence of a loss that its topology lacks
    * @param journalEnd null for an empty journal, and from an earlier release
    * @param host null from an earlier release
-   * @param earlierTailHashes from an outdated process, the {@link HistoryBreak#hashTail} of the
-   *     last tails that it sent to each witness, up to {@code tail}. A failed witness still stores
-   *     one
    */
   record Candidate(
       long processId,
@@ -76,8 +73,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       boolean ranConcurrentlyWithWriter,
       @Nullable UnreportedBreak unreportedBreak,
       @Nullable JournalEnd journalEnd,
-      @Nullable WriterHost host,
-      List<Long> earlierTailHashes) {
+      @Nullable WriterHost host) {
     /** The greatest candidate gets a free vote. */
     public static final Comparator<Candidate> ORDER =
         Comparator.comparing(Candidate::priority)
@@ -108,12 +104,12 @@ public sealed interface WriterProtocol extends ProtocolMessage {
   }
 
   /**
-   * From a writer, a report that the coordinators have not committed. From any other process, the
+   * From a writer, an alert that the coordinators have not committed. From any other process, the
    * finding that its log lacks acknowledged records, so that it is an old disk or a copy.
    *
-   * @param isRenewal the topology has the break, but an operator may have acknowledged it
+   * @param lastClosedEpoch see {@link LossAlert#lastIntactEpoch}
    */
-  record UnreportedBreak(long lastClosedEpoch, boolean isRenewal) {}
+  record UnreportedBreak(long lastClosedEpoch) {}
 
   /**
    * The {@link Candidate#listTailPositions} of a competitor that the writer has compared with its
@@ -121,44 +117,21 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    */
   record ComparedTail(long competitorId, List<Position> positions) {}
 
-  /**
-   * What a witness stores of a writer's last claim. {@link Candidate} describes the components.
-   *
-   * @param formerWriter the last writer of the same generation at another location
-   */
+  /** What a witness stores of a writer's last claim. {@link Candidate} describes the components. */
   record LastWriter(
       String location,
       SequenceId sequence,
       Marker tail,
       long savedEpoch,
-      @Nullable LastWriter formerWriter,
       @Nullable JournalEnd journalEnd,
       @Nullable WriterHost host) {
-    /**
-     * Returns the writer that follows {@code previous}, with the non-null {@code tail} of {@code
-     * candidate}.
-     */
-    public static LastWriter fromCandidate(Candidate candidate, @Nullable LastWriter previous) {
-      LastWriter former = null;
-      if (previous != null && previous.sequence.equals(candidate.sequence())) {
-        former =
-            previous.location.equals(candidate.location())
-                ? previous.formerWriter
-                : new LastWriter(
-                    previous.location,
-                    previous.sequence,
-                    previous.tail,
-                    previous.savedEpoch,
-                    null,
-                    null,
-                    null);
-      }
+    /** The {@code tail} of {@code candidate} must not be null. */
+    public static LastWriter fromCandidate(Candidate candidate) {
       return new LastWriter(
           candidate.location(),
           candidate.sequence(),
           requireNonNull(candidate.tail()),
           candidate.savedEpoch(),
-          former,
           candidate.journalEnd(),
           candidate.host());
     }
@@ -222,9 +195,9 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param newestMarker the newest that the node had stored or witnessed at the grant, or else now
    * @param predecessor the last claim of a writer, at the same time
    * @param seenByWriter the claim that has the vote lists this connection
-   * @param absentProofs from a standby, the proofs of this source that waits have refused, unless
-   *     an earlier vote on this connection had them
-   * @param missingDependency from a standby, a loss that blocks a cut until the writer reports it
+   * @param refusedProofs from a standby, authentic proofs that a wait has not found in a cut, and
+   *     that no alert in its topology has
+   * @param unclosedCuts from a standby, the missing dependencies that no break lists
    * @param acknowledgedEpoch from a standby, the newest cut that an operator has acknowledged, or 0
    */
   record WriterVote(
@@ -234,24 +207,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       @Nullable LastWriter predecessor,
       List<CompetingClaim> competitors,
       boolean seenByWriter,
-      List<Proof> absentProofs,
-      @Nullable MissingDependency missingDependency,
+      List<Proof> refusedProofs,
+      @Nullable UnclosedCuts unclosedCuts,
       long acknowledgedEpoch)
-      implements WriterProtocol {
-    /** How many of the newest proofs of a source a standby and its agent keep. */
-    public static final int MAX_ABSENT_PROOFS = 16;
-
-    public WriterVote withAbsentProofs(List<Proof> proofs) {
-      return new WriterVote(
-          round,
-          grantId,
-          newestMarker,
-          predecessor,
-          competitors,
-          seenByWriter,
-          proofs,
-          missingDependency,
-          acknowledgedEpoch);
-    }
-  }
+      implements WriterProtocol {}
 }

@@ -1,23 +1,21 @@
 package io.crosscut.protocol.topology;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import io.crosscut.connector.source.Position;
-import io.crosscut.platform.codec.Hashes;
+import io.crosscut.connector.source.Proof;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A source's loss of acknowledged writes. Later cuts can contain writes that depend on lost ones.
+ * Flags the cuts after {@code lastClosedEpoch} until an operator acknowledges it (rule 21). Its
+ * cause is a divergence, a cut that lacks a logged dependency on {@code source}, or the promotion
+ * of a flagged cut.
  *
- * @param generation the first epoch of the generation that the loss ended; 0 if {@link #isFromCopy}
- * @param lastClosedEpoch the newest cut whose markers were all certainly placed before the loss
- * @param copyReportEpoch the epoch in which a copy's writes were last reported; null for any other
- *     loss
- * @param copyTailHash the {@link #hashTail} of the copy's log at that report; 0 if it is unknown
- * @param earlierTailHashes the {@link #hashTail} of some tails that the same log had until then
+ * @param generation the first epoch of the generation that a divergence has ended; otherwise 0
+ * @param copyReportEpoch only the acknowledgement of a later cut ends the break; null for a
+ *     divergence after which no cut has lacked a dependency
+ * @param lostProofs the missing dependencies that the acknowledgement waives
  */
 public record HistoryBreak(
     String source,
@@ -25,66 +23,72 @@ public record HistoryBreak(
     long lastClosedEpoch,
     String detail,
     @Nullable Long copyReportEpoch,
-    @JsonIgnore long copyTailHash,
-    @JsonIgnore List<Long> earlierTailHashes) {
-  /** Bounds {@code earlierTailHashes} at about 1.2 KiB. */
-  public static final int MAX_EARLIER_TAIL_COUNT = 120;
+    @JsonIgnore List<Proof> lostProofs) {
+  /** The {@code detail} of a break that {@link UnclosedCuts} have caused. */
+  public static final String MISSING_DEPENDENCY =
+      "a later write depends on writes that its cuts lack, so it was rolled back or cloned";
 
-  /** A break that is read from a JSON report has no {@code earlierTailHashes}. */
+  /**
+   * A break extends this far beyond the last cut that is known to lack a dependency. While a clone
+   * takes writes, every cut lacks a new one, and would otherwise wait for a topology change.
+   */
+  public static final int EXTENSION_EPOCH_COUNT = 16;
+
+  /** A break that is read from a JSON report has no {@code lostProofs}. */
   public HistoryBreak {
-    earlierTailHashes = requireNonNullElse(earlierTailHashes, List.of());
+    lostProofs = requireNonNullElse(lostProofs, List.of());
   }
 
   /** Creates the break that ends {@code generation}. */
   public HistoryBreak(String source, long generation, long lastClosedEpoch, String detail) {
-    this(source, generation, lastClosedEpoch, detail, null, 0, List.of());
+    this(source, generation, lastClosedEpoch, detail, null, List.of());
   }
 
+  /** Creates a break that ends no generation. */
   public static HistoryBreak createFromCopy(
       String source, long reportEpoch, long lastClosedEpoch, String detail) {
-    return new HistoryBreak(source, 0, lastClosedEpoch, detail, reportEpoch, 0, List.of());
+    return new HistoryBreak(source, 0, lastClosedEpoch, detail, reportEpoch, List.of());
   }
 
-  public static long hashTail(Position tail) {
-    return Hashes.computeHash(tail.bytes(), 0, tail.bytes().length) | 1;
+  public HistoryBreak withLastClosedEpoch(long epoch) {
+    return new HistoryBreak(source, generation, epoch, detail, copyReportEpoch, lostProofs);
   }
 
-  /**
-   * Returns whether this break has reported every write of a copy whose log ends at {@code tail}.
-   */
-  public boolean coversTail(Position tail) {
-    return copyTailHash == hashTail(tail);
-  }
-
-  /** Returns whether {@code tail} is known to end a prefix of the reported log. */
-  public boolean coversEarlierTail(Position tail) {
-    return earlierTailHashes.contains(hashTail(tail));
-  }
-
-  /**
-   * Returns the {@code detail} that identifies the first break of the copy on {@code location}, and
-   * starts those of later ones.
-   */
-  public static String describeCopyWrites(String location) {
-    return "a copy of it on " + location + " has accepted writes that the backup lacks";
-  }
-
-  /** Returns the {@code detail} that identifies a break which a client's proof has shown. */
-  public static String describeSeenWrites(long lastClosedEpoch) {
-    return "a client has seen writes after cut "
-        + lastClosedEpoch
-        + " that it lacks, so it was rolled back or cloned";
-  }
-
-  /**
-   * Returns whether a refused copy of the source has accepted the writes. That ends no generation.
-   */
+  /** Returns whether the break ends no generation, as after the writes of a refused copy. */
   public boolean isFromCopy() {
-    return copyReportEpoch != null;
+    return generation == 0;
   }
 
-  /** Returns {@code copyReportEpoch} of a break that {@link #isFromCopy}. */
+  /** Returns {@code copyReportEpoch}, or 0. */
   public long getReportEpoch() {
-    return requireNonNull(copyReportEpoch);
+    return requireNonNullElse(copyReportEpoch, 0L);
+  }
+
+  /**
+   * Returns the last cut whose acknowledgement does not end this break of {@code history}. The next
+   * cut is therefore flagged too. It is {@link Topology#MAX_EPOCH} before a divergence's reseed.
+   */
+  long findLastBrokenEpoch(SourceHistory history) {
+    return Math.max(
+        getReportEpoch(),
+        history.generations().stream()
+            .filter(ended -> ended.firstEpoch() == generation)
+            .mapToLong(ended -> history.getEpochsOf(ended).getLast())
+            .sum());
+  }
+
+  /** Returns whether this break of {@code history} lists the writes of {@code proof}. */
+  boolean listsProof(SourceHistory history, Proof proof) {
+    return LostProofs.containsWrites(lostProofs, findLastBrokenEpoch(history), proof);
+  }
+
+  HistoryBreak addUnclosedCuts(UnclosedCuts cuts) {
+    return new HistoryBreak(
+        source,
+        generation,
+        Math.min(lastClosedEpoch, cuts.firstEpoch() - 1),
+        detail,
+        Math.max(getReportEpoch(), cuts.lastEpoch() + EXTENSION_EPOCH_COUNT),
+        LostProofs.mergeProofs(lostProofs, cuts.missingProofs()));
   }
 }

@@ -2,31 +2,31 @@ package io.crosscut.protocol.topology;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.topology.TopologyChange.FinishMove;
-import io.crosscut.protocol.topology.TopologyChange.RecordLosses;
+import io.crosscut.protocol.topology.TopologyChange.FlagCuts;
+import io.crosscut.protocol.topology.TopologyChange.RaiseAlert;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
-import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
+import io.crosscut.protocol.topology.TopologyChange.ReportUnclosedCuts;
 import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
 import io.crosscut.protocol.topology.TopologyChange.SourceChange;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.protocol.topology.TopologyChange.StartGeneration;
 import io.crosscut.protocol.topology.TopologyChange.WithdrawBreak;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One source on one timeline.
  *
  * @param streamFirstEpochs for each stream of {@code definition}, the first cut that contains it
- * @param knownLosses see {@link KnownLosses}; nodes of protocol 3 drop them
+ * @param knownLosses the lost writes that release 2.0.0 has listed for the breaks that it recorded
  */
 public record SourceHistory(
     int timeline,
@@ -37,7 +37,8 @@ public record SourceHistory(
     List<HistoryBreak> breaks,
     State state,
     Placement placement,
-    @JsonIgnore List<LostWrites> knownLosses) {
+    @JsonIgnore List<LostWrites> knownLosses,
+    @JsonIgnore List<LossAlert> alerts) {
   /** What the agent may do. */
   public enum State {
     ACTIVE,
@@ -48,7 +49,7 @@ public record SourceHistory(
     EPOCHS_SKIPPED
   }
 
-  /** Creates a history without known losses. */
+  /** Creates a history without known losses and alerts. */
   public SourceHistory(
       int timeline,
       SourceTopology definition,
@@ -67,6 +68,7 @@ public record SourceHistory(
         breaks,
         state,
         placement,
+        List.of(),
         List.of());
   }
 
@@ -144,36 +146,41 @@ public record SourceHistory(
         .findFirst();
   }
 
-  /** Returns the first break that ends the generation of {@code epoch} or a later one. */
-  public Optional<HistoryBreak> findLaterBreak(long epoch) {
-    long generation = getGenerationAt(Math.max(epoch, getFirstEpoch())).firstEpoch();
-    return breaks.stream()
-        .filter(known -> known.generation() >= generation)
-        .min(Comparator.comparingLong(HistoryBreak::generation));
-  }
-
   /**
-   * Returns whether {@code loss} flags no cut after the acknowledged cut {@code acknowledgedEpoch}.
+   * Returns whether cut {@code cutEpoch} may be saved although it lacks the dependency {@code
+   * proof} (rule 20): it is flagged whatever an operator acknowledges, or a break lists that
+   * dependency.
    */
-  public boolean isAcknowledged(HistoryBreak loss, long acknowledgedEpoch) {
-    return loss.isFromCopy()
-        ? loss.getReportEpoch() < acknowledgedEpoch
-        : getGenerationAt(Math.max(acknowledgedEpoch, getFirstEpoch())).firstEpoch()
-            > loss.generation();
+  public boolean acceptsMissingDependency(Proof proof, long cutEpoch) {
+    return listsDependency(proof, cutEpoch)
+        || (state != State.DIVERGED
+            && breaks.stream()
+                .anyMatch(
+                    known ->
+                        known.lastClosedEpoch() < cutEpoch
+                            && cutEpoch - 1 <= known.findLastBrokenEpoch(this)));
   }
 
-  public Optional<HistoryBreak> findCopyBreak(String detail) {
+  /** Returns whether a break before cut {@code cutEpoch} lists the writes of {@code proof}. */
+  public boolean listsDependency(Proof proof, long cutEpoch) {
     return breaks.stream()
-        .filter(loss -> loss.isFromCopy() && loss.detail().equals(detail))
-        .findFirst();
+        .filter(known -> known.lastClosedEpoch() < cutEpoch)
+        .anyMatch(known -> known.listsProof(this, proof) || isKnownLoss(proof));
   }
 
-  /** Returns the break of the latest incident in which the copy on {@code location} took writes. */
-  public Optional<HistoryBreak> findNewestCopyBreak(String location) {
-    String detail = HistoryBreak.describeCopyWrites(location);
-    return breaks.stream()
-        .filter(loss -> loss.isFromCopy() && loss.detail().startsWith(detail))
-        .max(Comparator.comparingLong(HistoryBreak::lastClosedEpoch));
+  /** Returns whether the lost writes of {@code proof} have no alert yet. */
+  public boolean needsAlert(Proof proof) {
+    return !isKnownLoss(proof)
+        && alerts.stream()
+            .noneMatch(
+                alert -> LostProofs.containsWrites(alert.lostProofs(), alert.reportEpoch(), proof));
+  }
+
+  private boolean isKnownLoss(Proof proof) {
+    return knownLosses.stream()
+        .anyMatch(
+            known ->
+                LostProofs.containsWrites(List.of(known.toProof()), known.proofEpoch(), proof));
   }
 
   public boolean hasIdentity(int sourceTimeline, String name) {
@@ -203,7 +210,8 @@ public record SourceHistory(
         breaks,
         state,
         placement.startMove(extended.group()),
-        knownLosses);
+        knownLosses,
+        alerts);
   }
 
   SourceHistory applyChange(SourceChange change, long epoch) {
@@ -214,10 +222,7 @@ public record SourceHistory(
       case StartGeneration start ->
           state == State.DIVERGED || epoch <= Math.max(start.highestEpoch(), start.generation())
               ? this
-              : addEvents(
-                  List.of(new Generation(epoch, start.cause(), start.snapshotId())),
-                  List.of(),
-                  State.ACTIVE);
+              : addGeneration(new Generation(epoch, start.cause(), start.snapshotId()));
       case FinishMove move ->
           new SourceHistory(
               timeline,
@@ -228,108 +233,50 @@ public record SourceHistory(
               breaks,
               state,
               placement.finishMove(move, epoch),
-              knownLosses);
-      case RecordLosses added ->
-          new SourceHistory(
-              timeline,
-              definition,
-              agent,
-              streamFirstEpochs,
-              generations,
-              breaks,
-              state,
-              placement,
-              KnownLosses.mergeLosses(knownLosses, added.losses()));
-      case ReportBreak report ->
-          isCurrentGenerationBroken() || report.assignmentEpoch() != placement.getAssignmentEpoch()
-              ? this
-              : addEvents(
-                  List.of(),
-                  List.of(
-                      new HistoryBreak(
-                          getName(),
-                          report.generation(),
-                          report.lastClosedEpoch(),
-                          report.detail())),
-                  State.DIVERGED);
-      case WithdrawBreak withdrawal ->
-          findCurrentBreak()
-              .filter(loss -> state == State.DIVERGED && loss.detail().equals(withdrawal.detail()))
-              .map(loss -> replaceBreak(loss, List.of(), State.ACTIVE))
-              .orElse(this);
-      case ReportCopy report -> addCopyBreak(report, epoch);
+              knownLosses,
+              alerts);
+      case ReportBreak report -> SourceLosses.reportDivergence(this, report, epoch);
+      case WithdrawBreak withdrawal -> SourceLosses.withdrawDivergence(this, withdrawal);
+      case FlagCuts request -> SourceLosses.flagCuts(this, request, epoch);
+      case ReportUnclosedCuts report -> SourceLosses.reportUnclosedCuts(this, report, epoch);
+      case RaiseAlert request -> SourceLosses.raiseAlert(this, request, epoch);
       case RequestReseed request ->
           isCurrentGenerationBroken() && !request.acceptsBreak()
               ? this
-              : addEvents(
-                  List.of(),
-                  List.of(),
+              : replaceLosses(
+                  breaks,
+                  alerts,
                   request.followsSkippedEpochs() ? State.EPOCHS_SKIPPED : State.RESEED_REQUESTED);
     };
   }
 
-  /** A renewed break keeps its {@code lastClosedEpoch}, which precedes the copy's first write. */
-  private SourceHistory addCopyBreak(ReportCopy report, long epoch) {
-    Optional<HistoryBreak> earlier = findCopyBreak(report.detail());
-    if (earlier.map(HistoryBreak::getReportEpoch).orElse(0L) != report.replacedEpoch()) {
-      return this;
-    }
-    return replaceBreak(
-        earlier.orElse(null),
-        List.of(
-            new HistoryBreak(
-                getName(),
-                0,
-                earlier.map(HistoryBreak::lastClosedEpoch).orElse(report.lastClosedEpoch()),
-                report.detail(),
-                epoch,
-                report.tailHash() != 0
-                    ? report.tailHash()
-                    : earlier.map(HistoryBreak::copyTailHash).orElse(0L),
-                mergeTailHashes(
-                    report.earlierTailHashes(),
-                    earlier.map(HistoryBreak::earlierTailHashes).orElse(List.of())))),
-        state);
-  }
-
-  /** All breaks together keep at most ten full lists, so that no agent fills the topology. */
-  private List<Long> mergeTailHashes(List<Long> addedHashes, List<Long> replacedHashes) {
-    int otherCount =
-        breaks.stream().mapToInt(known -> known.earlierTailHashes().size()).sum()
-            - replacedHashes.size();
-    int maxCount = HistoryBreak.MAX_EARLIER_TAIL_COUNT;
-    return concatenateLists(addedHashes, replacedHashes).stream()
-        .distinct()
-        .limit(Math.clamp(10L * maxCount - otherCount, 0, maxCount))
-        .toList();
-  }
-
-  private SourceHistory replaceBreak(
-      @Nullable HistoryBreak removed, List<HistoryBreak> added, State newState) {
+  SourceHistory replaceLosses(
+      List<HistoryBreak> newBreaks, List<LossAlert> newAlerts, State newState) {
     return new SourceHistory(
         timeline,
         definition,
         agent,
         streamFirstEpochs,
         generations,
-        concatenateLists(breaks.stream().filter(loss -> !loss.equals(removed)).toList(), added),
+        List.copyOf(newBreaks),
         newState,
         placement,
-        knownLosses);
+        knownLosses,
+        List.copyOf(newAlerts));
   }
 
-  private SourceHistory addEvents(
-      List<Generation> newGenerations, List<HistoryBreak> newBreaks, State newState) {
+  private SourceHistory addGeneration(Generation generation) {
     return new SourceHistory(
         timeline,
         definition,
         agent,
         streamFirstEpochs,
-        concatenateLists(generations, newGenerations),
-        concatenateLists(breaks, newBreaks),
-        newState,
+        concatenateLists(generations, List.of(generation)),
+        breaks,
+        State.ACTIVE,
         placement,
-        knownLosses);
+        knownLosses,
+        alerts);
   }
 
   private static <T> List<T> concatenateLists(List<T> first, List<T> second) {

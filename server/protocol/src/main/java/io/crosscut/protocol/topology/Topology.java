@@ -137,6 +137,10 @@ public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
         .toList();
   }
 
+  public List<LossAlert> listAlerts() {
+    return sources.stream().flatMap(source -> source.alerts().stream()).toList();
+  }
+
   /** Returns the breaks that flag cut {@code cutEpoch} as possibly not closed. */
   public List<HistoryBreak> listBreaksBefore(long cutEpoch) {
     return sources.stream()

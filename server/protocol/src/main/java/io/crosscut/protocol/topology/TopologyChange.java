@@ -1,6 +1,6 @@
 package io.crosscut.protocol.topology;
 
-import io.crosscut.connector.source.LostWrites;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.util.List;
@@ -64,15 +64,31 @@ public sealed interface TopologyChange {
       implements SourceChange {}
 
   /**
-   * From the source's agent: production has lost acknowledged writes. See {@link HistoryBreak}.
+   * From the source's agent: the source has diverged. Adds a {@link HistoryBreak} and its {@link
+   * LossAlert}.
    *
    * @param assignmentEpoch the first epoch of the newest assignment that the agent knows. The
    *     change applies only during it, because a former group yields too low a {@code
    *     lastClosedEpoch}
+   * @param lastClosedEpoch the source's newest marker on the standbys
+   * @param lostTails the ends of the earlier writers' logs that the source lacks
    */
   record ReportBreak(
-      String source, long generation, long assignmentEpoch, long lastClosedEpoch, String detail)
-      implements SourceChange {}
+      String source,
+      long generation,
+      long assignmentEpoch,
+      long lastClosedEpoch,
+      String detail,
+      long lastIntactEpoch,
+      List<Proof> lostTails)
+      implements SourceChange {
+    /** Creates the report of a source that was intact at {@code lastClosedEpoch}. */
+    public ReportBreak(
+        String source, long generation, long assignmentEpoch, long lastClosedEpoch, String detail) {
+      this(
+          source, generation, assignmentEpoch, lastClosedEpoch, detail, lastClosedEpoch, List.of());
+    }
+  }
 
   /**
    * From the source's agent, which has lost nothing: an old image has reported the break with
@@ -81,34 +97,30 @@ public sealed interface TopologyChange {
   record WithdrawBreak(String source, long generation, String detail) implements SourceChange {}
 
   /**
-   * From the source's agent: a refused copy has accepted writes. Adds a {@link HistoryBreak} with
-   * {@code detail}, or renews it.
-   *
-   * @param replacedEpoch the {@link HistoryBreak#getReportEpoch} of the break to renew, or 0
-   * @param tailHash see {@link HistoryBreak#copyTailHash}; 0 keeps that of the renewed break
-   * @param earlierTailHashes added to the {@link HistoryBreak#earlierTailHashes}
+   * Adds a {@link HistoryBreak} for cuts that follow a flagged promotion or have wrong data, unless
+   * one has {@code detail}.
    */
-  record ReportCopy(
-      String source,
-      long generation,
-      long lastClosedEpoch,
-      String detail,
-      long replacedEpoch,
-      long tailHash,
-      List<Long> earlierTailHashes)
-      implements SourceChange {
-    /** Creates the report of writes whose log is unknown. */
-    public ReportCopy(
-        String source, long generation, long lastClosedEpoch, String detail, long replacedEpoch) {
-      this(source, generation, lastClosedEpoch, detail, replacedEpoch, 0, List.of());
-    }
-  }
+  record FlagCuts(String source, long generation, long lastClosedEpoch, String detail)
+      implements SourceChange {}
 
-  /** From the source's agent: adds {@code losses} to {@link SourceHistory#knownLosses}. */
-  record RecordLosses(String source, long generation, List<LostWrites> losses)
-      implements SourceChange {
-    public static final int MIN_PROTOCOL = 4;
-  }
+  /**
+   * From the source's agent, for the standbys that have found {@code cuts}. They save the cuts once
+   * a {@link HistoryBreak} flags them (rule 20).
+   *
+   * @param acknowledgedEpoch the newest cut that an operator has acknowledged, or 0
+   */
+  record ReportUnclosedCuts(
+      String source, long generation, UnclosedCuts cuts, long acknowledgedEpoch)
+      implements SourceChange {}
+
+  /**
+   * From the source's agent: adds the lost writes of {@code proofs} to a {@link LossAlert}.
+   *
+   * @param acknowledgedEpoch the newest cut that an operator has acknowledged, or 0
+   */
+  record RaiseAlert(
+      String source, long generation, String detail, List<Proof> proofs, long acknowledgedEpoch)
+      implements SourceChange {}
 
   /**
    * From an operator only: makes the agent start a generation.

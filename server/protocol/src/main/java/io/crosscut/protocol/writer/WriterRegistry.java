@@ -21,8 +21,8 @@ import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Acceptor;
-import io.crosscut.protocol.topology.MissingDependency;
 import io.crosscut.protocol.topology.TopologyVersion;
+import io.crosscut.protocol.topology.UnclosedCuts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * because clones of a virtual machine's memory differ in nothing else. It stays there until that
  * connection returns it, closes or times out.
  *
- * <p>It also keeps each {@link Candidate#unreportedBreak} until the witness has a topology that
- * shows the break, or in which the writer has found none. See journal/unreported-breaks.md.
+ * <p>It also keeps each {@link Candidate#unreportedBreak} until the witness has a topology that has
+ * an alert for it, or in which the writer has found no loss.
  */
 public final class WriterRegistry {
   /** The node's stored state. The defaults are those of a coordinator. */
@@ -50,16 +50,13 @@ public final class WriterRegistry {
       return NewestMarker.NONE;
     }
 
-    /** See {@link WriterVote#absentProofs}. */
-    default List<Proof> listAbsentProofs(Hello agent) {
+    /** See {@link WriterVote#refusedProofs}. */
+    default List<Proof> listRefusedProofs(Hello agent) {
       return List.of();
     }
 
-    /** The writer has had {@code proof} for long enough to pass it to its service. */
-    default void onProofForwarded(Hello agent, Proof proof) {}
-
-    /** See {@link WriterVote#missingDependency}. */
-    default @Nullable MissingDependency findMissingDependency(Hello agent) {
+    /** See {@link WriterVote#unclosedCuts}. */
+    default @Nullable UnclosedCuts findUnclosedCuts(Hello agent) {
       return null;
     }
 
@@ -78,9 +75,6 @@ public final class WriterRegistry {
 
   /** Five claims, and less than the timeout after which a dialer replaces its connection. */
   private static final long READ_IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
-
-  /** Ten claims. A writer forwards its proofs in the inspection that precedes each claim. */
-  private static final long PROOF_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(1_000);
 
   static final int MAX_COMPETING_CLAIMS = 8;
   private static final long MAX_QUEUED_BYTES = 64 << 10;
@@ -185,15 +179,12 @@ public final class WriterRegistry {
     private final Election election;
     private final Connection connection;
 
-    /** For each of {@link #sentProofs}, since when this process has had it as the writer. */
-    private final Map<Proof, Long> deliveryNanosByProof = new HashMap<>();
-
     private long processId;
     private @Nullable WriterClaim claim;
     private long claimedAtNanos;
     private @Nullable Grant grant;
     private @Nullable WriterVote sentVote;
-    private List<Proof> sentProofs = List.of();
+
     private @Nullable ComparedTail comparedTail;
     private boolean isPredecessor;
     private boolean closed;
@@ -234,13 +225,6 @@ public final class WriterRegistry {
       return mayWrite() ? requireNonNull(election.lastGrantee).getClaim().grantIds() : List.of();
     }
 
-    /**
-     * Returns whether this connection has the vote although its process lacks part of the history.
-     */
-    public boolean hasVoteWhileOutdated() {
-      return equals(election.grantee) && isRunning() && getPriority() == Priority.OUTDATED;
-    }
-
     /** Returns whether another connection has the vote, and has not timed out. */
     public boolean isVoteGrantedToOther() {
       Member grantee = election.grantee;
@@ -260,7 +244,7 @@ public final class WriterRegistry {
       isPredecessor = equals(election.grantee) && received.replacesPredecessor();
       Candidate candidate = received.candidate();
       if (isPredecessor && candidate.tail() != null) {
-        file.putWriter(election.agent, LastWriter.fromCandidate(candidate, findPredecessor()));
+        file.putWriter(election.agent, LastWriter.fromCandidate(candidate));
       }
       if (isPredecessor) {
         file.removeUncomparedClaims(election.agent, stored -> stored.id() == id);
@@ -268,23 +252,9 @@ public final class WriterRegistry {
         file.putUncomparedClaim(election.agent, new CompetingClaim(id, candidate, false, false));
       }
       updateReporters(received);
-      reportForwardedProofs();
+
       election.grantFreeVote();
       sendVote();
-    }
-
-    private void reportForwardedProofs() {
-      if (getPriority() != Priority.WRITER || getCandidate().tail() == null) {
-        deliveryNanosByProof.clear();
-        return;
-      }
-      deliveryNanosByProof.keySet().retainAll(sentProofs);
-      for (Proof proof : sentProofs) {
-        long deliveryNanos = deliveryNanosByProof.computeIfAbsent(proof, _ -> claimedAtNanos);
-        if (claimedAtNanos - deliveryNanos >= PROOF_FORWARDING_DELAY_NANOS) {
-          witness.onProofForwarded(election.agent, proof);
-        }
-      }
     }
 
     private void updateReporters(WriterClaim received) {
@@ -356,17 +326,12 @@ public final class WriterRegistry {
               state.predecessor(),
               listCompetitors(),
               grantee != null && grantee.getClaim().seenCompetitorIds().contains(id),
-              List.of(),
-              witness.findMissingDependency(election.agent),
+              witness.listRefusedProofs(election.agent),
+              witness.findUnclosedCuts(election.agent),
               witness.getAcknowledgedEpoch());
-      List<Proof> proofs = witness.listAbsentProofs(election.agent);
-      if ((!vote.equals(sentVote) || !proofs.equals(sentProofs))
-          && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
-        connection.send(
-            vote.withAbsentProofs(
-                proofs.stream().filter(proof -> !sentProofs.contains(proof)).toList()));
+      if (!vote.equals(sentVote) && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        connection.send(vote);
         sentVote = vote;
-        sentProofs = proofs;
       }
     }
 

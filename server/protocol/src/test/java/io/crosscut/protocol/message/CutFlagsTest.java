@@ -6,10 +6,12 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,6 +34,54 @@ class CutFlagsTest {
     CutFlags flags =
         CutFlags.create(topology, Retention.NONE).removeDroppedBreaks(topology, watermark);
     assertThat(flags.listBreaks(25).contains(BREAK)).as(description).isEqualTo(isFlagged);
+  }
+
+  /** The source was intact at cut 10, its alert is from epoch 30, and the newest cut is 60. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "no untracked write, 0, 0, 0, 0",
+    "an untracked write before the loss, 10, 0, 0, 0",
+    "an untracked write after the loss, 15, 0, 15, 60",
+    "an untracked write after the report, 50, 0, 50, 60",
+    "an acknowledgement before the report, 15, 20, 15, 60",
+    "an acknowledgement after the report, 15, 40, 15, 40",
+    "an untracked write after the acknowledgement, 50, 40, 0, 0"
+  })
+  void alertFlagsFromTheFirstUntrackedWriteUntilItIsAcknowledged(
+      String description,
+      long untrackedEpoch,
+      long acknowledgedEpoch,
+      long firstFlaggedEpoch,
+      long lastFlaggedEpoch) {
+    Topology topology = new Topology(1, 1, List.of(createSource(1, 1, List.of())));
+    Watermark watermark =
+        new Watermark(
+            1,
+            IntervalSet.ofRange(1, 60),
+            null,
+            topology.getVersion(),
+            0,
+            IntervalSet.ofRange(Math.max(1, untrackedEpoch), untrackedEpoch));
+    Retention retention =
+        new Retention(
+            1,
+            0,
+            List.of(),
+            List.of(),
+            new Retention.Policy(0, 0, List.of(acknowledgedEpoch), List.of(), null, 0));
+    LossAlert alert = new LossAlert(1, "db", 10, 30, "a clone", List.of());
+
+    CutFlags flags = CutFlags.NONE.addAlerts(topology, retention, watermark, List.of(alert));
+
+    assertThat(LongStream.rangeClosed(1, 60).filter(epoch -> !flags.listBreaks(epoch).isEmpty()))
+        .as(description)
+        .isEqualTo(
+            LongStream.rangeClosed(Math.max(1, firstFlaggedEpoch), lastFlaggedEpoch)
+                .boxed()
+                .toList());
+    assertThat(flags.listAlerts(10)).isEmpty();
+    assertThat(flags.listAlerts(11)).containsExactly(alert);
+    assertThat(flags.listUnacknowledgedAlerts()).hasSize(acknowledgedEpoch > 30 ? 0 : 1);
   }
 
   private static SourceHistory createSource(

@@ -15,7 +15,17 @@ final class AutomaticHolds {
 
   /** Returns the command for the oldest break that {@code state} has not handled. */
   static Optional<HoldClosedCut> findBreakHold(CatalogState state, CatalogHost host, long timeMs) {
-    List<Flag> flags = CutFlags.create(host.getTopology(), state.retention()).flags();
+    CutFlags breaks =
+        CutFlags.create(host.getTopology(), state.retention())
+            .removeDroppedBreaks(host.getTopology(), host.getWatermark());
+    List<Flag> flags =
+        breaks
+            .addAlerts(
+                host.getTopology(),
+                state.retention(),
+                host.getWatermark(),
+                host.getTopology().listAlerts())
+            .flags();
     // The floor cannot pass a cut that is not announced, so its hold can wait.
     return flags.stream()
         .filter(flag -> getLastClosedEpoch(flag) <= host.getAnnouncedEpoch())
@@ -26,7 +36,11 @@ final class AutomaticHolds {
                 new HoldClosedCut(
                     timeMs,
                     getLastClosedEpoch(flag),
-                    sharesIncident(flag, flags) ? 0 : selectCut(flag, state.retention(), host)));
+                    // An alert can flag every restorable cut, so it never replaces the hold of a
+                    // break.
+                    sharesIncident(flag, breaks.flags().contains(flag) ? breaks.flags() : flags)
+                        ? 0
+                        : selectCut(flag, state.retention(), host)));
   }
 
   /** Returns the provisional hold that must accompany {@code floorEpoch}, or 0. */
@@ -79,14 +93,18 @@ final class AutomaticHolds {
   }
 
   /**
-   * Returns whether an earlier break, not yet reseeded then, flags the last closed cut of {@code
-   * flag}. Each hold costs a copy of all data, and many hosts can be rolled back together.
+   * Returns whether the last closed cut of {@code flag} is itself flagged, and needs no hold. Each
+   * hold costs a copy of all data, and many hosts can be rolled back together. The cut before a
+   * later divergence is still held, because it has confirmed writes that the reseed drops.
    */
   private static boolean sharesIncident(Flag flag, List<Flag> flags) {
     long epoch = getLastClosedEpoch(flag);
     return flags.stream()
-        .filter(other -> !other.historyBreak().isFromCopy())
-        .anyMatch(other -> getLastClosedEpoch(other) < epoch && epoch <= other.lastBrokenEpoch());
+        .filter(other -> other.coversCut(epoch))
+        .anyMatch(
+            other ->
+                flag.historyBreak().isFromCopy()
+                    || (!other.historyBreak().isFromCopy() && epoch <= other.lastBrokenEpoch()));
   }
 
   private static long getLastClosedEpoch(Flag flag) {

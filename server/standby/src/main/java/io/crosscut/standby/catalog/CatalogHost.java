@@ -2,9 +2,7 @@ package io.crosscut.standby.catalog;
 
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -68,9 +66,6 @@ public interface CatalogHost {
    * the watermark once that is durable and the node has compared its disk with its peers.
    */
   void fenceTimeline(int timeline, Consumer<Watermark> callback);
-
-  /** Returns the breaks that this node knows from claims, and that its topology may lack. */
-  List<HistoryBreak> listUnreportedBreaks();
 
   /**
    * Persists a committed final cut, given by {@link Watermark#moveToTimeline}, and so also fences.

@@ -12,7 +12,6 @@ import io.crosscut.protocol.message.DecisionProtocol.RequestSeal;
 import io.crosscut.protocol.message.DecisionProtocol.SealAcknowledged;
 import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
 import io.crosscut.protocol.message.Watermark;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.standby.store.OptionalValueFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -205,10 +204,10 @@ final class FenceController {
   }
 
   private Fenced reportFence(int endedTimeline, Watermark watermark) {
-    List<HistoryBreak> breaks = host.listUnreportedBreaks();
+
     return findIntactSeal(endedTimeline)
-        .map(intact -> new Fenced(watermark, intact.id, intact.verifiedIds, breaks, processId))
-        .orElseGet(() -> new Fenced(watermark, null, List.of(), breaks, processId));
+        .map(intact -> new Fenced(watermark, intact.id, intact.verifiedIds, processId))
+        .orElseGet(() -> new Fenced(watermark, null, List.of(), processId));
   }
 
   private Unavailable reportTimeline() {

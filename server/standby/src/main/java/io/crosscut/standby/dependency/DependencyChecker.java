@@ -215,7 +215,7 @@ public final class DependencyChecker {
   /** Ignores the dependencies on a source that is not in cut {@code epoch}. */
   private List<DependencyQuery> createQueries(long epoch, List<Dependency> dependencies) {
     GroupView view = writer.getDurableState().view();
-    long acknowledgedEpoch = writer.getRetention().findAcknowledgedEpoch();
+
     Map<String, List<Dependency>> dependenciesBySource =
         dependencies.stream().collect(Collectors.groupingBy(Dependency::source));
     List<DependencyQuery> queries = new ArrayList<>();
@@ -227,10 +227,7 @@ public final class DependencyChecker {
             .sorted(Comparator.comparingLong(Proof::position))
             .gather(Gatherers.windowFixed(MAX_QUERY_PROOF_COUNT))
             .forEach(
-                proofs ->
-                    queries.add(
-                        new DependencyQuery(
-                            source, epoch, proofs, view.getGroup(), acknowledgedEpoch)));
+                proofs -> queries.add(new DependencyQuery(source, epoch, proofs, view.getGroup())));
       }
     }
     return queries;

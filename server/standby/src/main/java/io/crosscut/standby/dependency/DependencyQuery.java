@@ -16,7 +16,7 @@ import java.util.Map;
 final class DependencyQuery {
   private final CheckProofs request;
   private final SourceHistory source;
-  private final long acknowledgedEpoch;
+
   private final int requiredAnswerCount;
   private final Map<String, Long> chainsByAcceptingNode = new HashMap<>();
   private boolean hasUnknownVerdict;
@@ -25,13 +25,8 @@ final class DependencyQuery {
    * One node can store a history that is never saved, so two nodes of another group must agree. In
    * {@code ownGroup}, the hash of the claim ensures that.
    */
-  DependencyQuery(
-      SourceHistory source,
-      long cutEpoch,
-      List<Proof> proofs,
-      int ownGroup,
-      long acknowledgedEpoch) {
-    this.acknowledgedEpoch = acknowledgedEpoch;
+  DependencyQuery(SourceHistory source, long cutEpoch, List<Proof> proofs, int ownGroup) {
+
     this.source = source;
     request = new CheckProofs(source.getSequenceAt(cutEpoch), cutEpoch, proofs, true);
     requiredAnswerCount = getGroup() == ownGroup ? 1 : ClusterConfig.QUORUM;
@@ -48,9 +43,8 @@ final class DependencyQuery {
 
   void recordAnswer(String node, Verdicts answer) {
     if (answer.verdicts().size() == request.proofs().size()
-        && MissingDependencies.selectUnrecorded(
-                request, answer.verdicts(), source, acknowledgedEpoch)
-            .isEmpty()) {
+        && MissingDependencies.listAbsentProofs(request, answer.verdicts()).stream()
+            .allMatch(proof -> source.acceptsMissingDependency(proof, request.epoch()))) {
       chainsByAcceptingNode.put(node, answer.chain());
       hasUnknownVerdict |= answer.verdicts().contains(Verdict.UNKNOWN);
     }

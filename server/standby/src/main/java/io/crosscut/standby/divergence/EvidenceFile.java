@@ -3,7 +3,6 @@ package io.crosscut.standby.divergence;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.connector.source.EpochKey;
-import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
@@ -11,6 +10,7 @@ import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.platform.storage.MirroredFile;
 import io.crosscut.protocol.message.EvidenceProtocol.ProvenLoss;
+import io.crosscut.protocol.topology.LossAlert;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,11 +24,13 @@ import org.slf4j.LoggerFactory;
  * a failed write stops nothing.
  */
 final class EvidenceFile {
-  /** An authentic proof that a cut lacks. */
-  record AbsentProof(int timeline, String source, Proof proof) {}
 
-  /** Each list has its oldest element first. */
-  record StoredEvidence(List<EpochKey> keys, List<AbsentProof> proofs, List<ProvenLoss> losses) {}
+  /**
+   * Each list has its oldest element first.
+   *
+   * @param losses only release 2.0.0 has written any; {@link AlertService} converts them
+   */
+  record StoredEvidence(List<EpochKey> keys, List<ProvenLoss> losses, List<LossAlert> alerts) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EvidenceFile.class);
   private static final FileFormat FORMAT = new FileFormat("XEVD", 1);
@@ -71,16 +73,16 @@ final class EvidenceFile {
           Stream.concat(content.keys().stream(), Stream.of(key))
               .skip(Math.max(0, content.keys().size() + 1 - MAX_KEY_COUNT))
               .toList();
-      setContent(new StoredEvidence(keys, content.proofs(), content.losses()));
+      setContent(new StoredEvidence(keys, content.losses(), content.alerts()));
     }
   }
 
-  void setProofs(List<AbsentProof> proofs) {
-    setContent(new StoredEvidence(content.keys(), proofs, content.losses()));
-  }
-
-  void setLosses(List<ProvenLoss> losses) {
-    setContent(new StoredEvidence(content.keys(), content.proofs(), losses));
+  /** Replaces the alerts, and deletes the {@link StoredEvidence#losses}. */
+  void setAlerts(List<LossAlert> alerts) {
+    StoredEvidence updated = new StoredEvidence(content.keys(), List.of(), alerts);
+    if (!updated.equals(content)) {
+      setContent(updated);
+    }
   }
 
   /** Runs {@code callback} once the present content is durable, or a write has failed. */

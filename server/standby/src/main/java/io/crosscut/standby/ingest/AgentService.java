@@ -14,10 +14,8 @@ import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.PartialSetTable;
 import io.crosscut.protocol.frame.SequenceId;
-import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
 import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
 import io.crosscut.protocol.message.CatalogProtocol.ReadTails;
-import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.StoredTails;
 import io.crosscut.protocol.message.CounterLimits;
@@ -33,13 +31,12 @@ import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.message.ShippingProtocol.SubscribeBase;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.session.Acceptor;
-import io.crosscut.protocol.topology.MissingDependency;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyVersion;
+import io.crosscut.protocol.topology.UnclosedCuts;
 import io.crosscut.protocol.writer.WriterRegistry;
 import io.crosscut.standby.compaction.DiskBudget;
-import io.crosscut.standby.divergence.EvidenceService;
-import io.crosscut.standby.divergence.UnreportedBreaks;
+import io.crosscut.standby.divergence.AlertService;
 import io.crosscut.standby.read.ReadService;
 import io.crosscut.standby.recovery.RecoveryGate;
 import io.crosscut.standby.replication.Peer;
@@ -79,12 +76,12 @@ public final class AgentService {
   private final RecoveryGate gate;
   private final DiskBudget budget;
   private final ReadService readService;
-  private final EvidenceService evidence;
+  private final AlertService alerts;
   private final FrameReceiver frameReceiver;
   private final Set<AgentSession> sessions = new LinkedHashSet<>();
   private final WriterRegistry writers;
+
   private final MarkerWitness markerWitness;
-  private final UnreportedBreaks unreportedBreaks;
   private final LinkScheduler scheduler;
   private final LossDetector losses;
   private long acknowledgementRound;
@@ -97,7 +94,7 @@ public final class AgentService {
       RecoveryGate gate,
       DiskBudget budget,
       ReadService readService,
-      EvidenceService evidence,
+      AlertService alerts,
       LinkScheduler scheduler,
       LossDetector losses,
       WitnessedMarkers witnessedMarkers,
@@ -108,13 +105,13 @@ public final class AgentService {
     this.gate = gate;
     this.budget = budget;
     this.readService = readService;
-    this.evidence = evidence;
+    this.alerts = alerts;
     this.frameReceiver = frameReceiver;
     this.scheduler = scheduler;
     this.losses = losses;
     writers = new WriterRegistry(platform, dataDirectory, new StandbyWitness());
+
     markerWitness = new MarkerWitness(platform.clock(), writer, writers, witnessedMarkers, peers);
-    unreportedBreaks = new UnreportedBreaks(platform.clock(), writer, writers);
     platform.loop().scheduleRepeatedly(ACKNOWLEDGEMENT_INTERVAL_NANOS, this::sendAcknowledgements);
   }
 
@@ -133,14 +130,8 @@ public final class AgentService {
     return markerWitness;
   }
 
-  public UnreportedBreaks getUnreportedBreaks() {
-    return unreportedBreaks;
-  }
-
-  private void updateConfirmingPause() {
-    writer.setConfirmingPaused(
-        sessions.stream().anyMatch(AgentSession::mayReportBreak)
-            || unreportedBreaks.isWriterReportPending());
+  public WriterRegistry getWriters() {
+    return writers;
   }
 
   /** Returns the recent reports, by agent name. */
@@ -171,8 +162,8 @@ public final class AgentService {
    * acknowledgement.
    */
   private void sendAcknowledgements() {
+
     markerWitness.retryRequests();
-    updateConfirmingPause();
     boolean includeSpares = acknowledgementRound++ % ROUNDS_PER_SPARE_ACKNOWLEDGEMENT == 0;
     LinkScheduler.Schedule schedule =
         scheduler.updateSchedule(
@@ -201,40 +192,24 @@ public final class AgentService {
     }
 
     @Override
-    public List<Proof> listAbsentProofs(Hello agent) {
-      findSourceOf(agent)
-          .ifPresent(
-              source ->
-                  evidence
-                      .getAbsentProofs()
-                      .removeAcknowledgedProofs(source, writer.getDurableState()));
-      return findSourceOf(agent)
-          .map(source -> evidence.getAbsentProofs().listProofs(source.timeline(), source.getName()))
-          .orElse(List.of());
+    public List<Proof> listRefusedProofs(Hello agent) {
+      return findSourceOf(agent).map(alerts::listRefusedProofs).orElse(List.of());
     }
 
     @Override
-    public void onProofForwarded(Hello agent, Proof proof) {
-      long savedEpoch = writer.getDurableState().getWatermark().epoch();
-      findSourceOf(agent)
-          .ifPresent(
-              source -> evidence.getAbsentProofs().removeForwardedProof(source, proof, savedEpoch));
-    }
-
-    @Override
-    public @Nullable MissingDependency findMissingDependency(Hello agent) {
+    public @Nullable UnclosedCuts findUnclosedCuts(Hello agent) {
       return findSourceOf(agent)
           .map(
               source ->
                   readService
                       .getMissingDependencies()
-                      .findUnrecorded(source, getAcknowledgedEpoch()))
+                      .findUnclosedCuts(source, getAcknowledgedEpoch()))
           .orElse(null);
     }
 
     @Override
     public long getAcknowledgedEpoch() {
-      return getUnreportedBreaks().findAcknowledgedEpoch();
+      return writer.getRetention().findAcknowledgedEpoch();
     }
 
     @Override
@@ -244,8 +219,8 @@ public final class AgentService {
 
     @Override
     public void onUnreportedBreak() {
-      updateConfirmingPause();
-      losses.publishClaimedBreaks();
+
+      losses.publishChanges();
     }
   }
 
@@ -263,12 +238,6 @@ public final class AgentService {
       this.agent = agent;
       this.connection = connection;
       member = writers.openMember(agent, connection);
-    }
-
-    /** Returns whether the source may have lost writes, and the topology does not flag that yet. */
-    boolean mayReportBreak() {
-      return member.hasVoteWhileOutdated()
-          && findSourceOf(agent).filter(source -> !source.isCurrentGenerationBroken()).isPresent();
     }
 
     boolean isFenced() {
@@ -324,15 +293,13 @@ public final class AgentService {
             scheduler.addReport(agent.name(), report);
           }
         }
-        case ShareEpochKey(EpochKey key) -> evidence.addKey(key);
+        case ShareEpochKey(EpochKey key) -> alerts.addKey(key);
         case SubscribeBase(SequenceId base) when ownsSequence(base) -> {
           subscribed = true;
           subscribedBase = base;
         }
         case Request(long id, ReadDeltas query, _) when ownsSequence(query.sequence()) ->
             readService.scheduleRead(connection, id, reply -> readService.readDeltas(query, reply));
-        case Request(long id, CheckProofs query, _) when ownsSequence(query.sequence()) ->
-            readService.checkProofs(query, answer -> connection.send(new Reply(id, answer)));
         default -> connection.close();
       }
     }

@@ -99,7 +99,6 @@ public final class StoreWriter {
   /** Until this is true, the node may have forgotten a fence, and so confirms no cut. */
   private boolean diskCurrent;
 
-  private boolean confirmingPaused;
   private TopologyVersion checkedVersion = Topology.NONE.getVersion();
   private IntervalSet checkedCuts = IntervalSet.EMPTY;
   private IntervalSet untrackedCuts = IntervalSet.EMPTY;
@@ -394,18 +393,6 @@ public final class StoreWriter {
   }
 
   /**
-   * Withdraws this node's confirmation of unsaved cuts while {@code paused}. A cut that another
-   * source completes after a loss may not be closed, and a promotion could take it before the break
-   * flags it.
-   */
-  void setConfirmingPaused(boolean paused) {
-    if (paused != confirmingPaused) {
-      confirmingPaused = paused;
-      deltaQueue.requestBatch();
-    }
-  }
-
-  /**
    * Allows claims of {@code cuts}, for as long as the durable topology has {@code version}.
    *
    * @param untracked has each of {@code cuts} with an untracked write
@@ -573,8 +560,7 @@ public final class StoreWriter {
         isCurrent && timeline == previous.getState().timeline()
             ? CutConfirmer.findOpenEpochs(previous)
             : IntervalSet.EMPTY;
-    IntervalSet candidates =
-        confirmingPaused ? IntervalSet.EMPTY : lastBatch.candidates().intersect(openEpochs);
+    IntervalSet candidates = lastBatch.candidates().intersect(openEpochs);
     List<StoredCutRange> peerClaims =
         known.listPeerClaims(previous.getTopology(), candidates.subtract(getCheckedCandidates()));
     return () -> {

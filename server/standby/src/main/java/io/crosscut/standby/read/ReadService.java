@@ -284,11 +284,10 @@ public final class ReadService {
                 .findSource(sequence.timeline(), sequence.source())
                 .ifPresent(
                     source ->
-                        missingDependencies.recordVerdicts(
-                            query,
-                            answer.verdicts(),
+                        missingDependencies.recordMissingProofs(
                             source,
-                            durableState.getRetention().findAcknowledgedEpoch()));
+                            query.epoch(),
+                            MissingDependencies.listAbsentProofs(query, answer.verdicts())));
           }
           verdictListener.onVerdicts(query, answer, () -> callback.accept(answer));
         });

@@ -28,7 +28,7 @@ import io.crosscut.standby.catalog.CatalogService;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.coordination.CoordinatorService;
-import io.crosscut.standby.divergence.UnreportedBreaks;
+import io.crosscut.standby.divergence.AlertService;
 import io.crosscut.standby.ingest.AgentService;
 import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.recovery.BackupIdFile;
@@ -71,6 +71,7 @@ public final class ReportService {
   private final Compactor compactor;
   private final CatalogService catalog;
   private final LossDetector losses;
+  private final AlertService alerts;
   private final Collection<Peer> peers;
   private final GroupView configuredView;
   private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
@@ -93,6 +94,7 @@ public final class ReportService {
       Compactor compactor,
       CatalogService catalog,
       LossDetector losses,
+      AlertService alerts,
       Collection<Peer> peers) {
     this.platform = platform;
     this.nodeName = nodeName;
@@ -106,6 +108,7 @@ public final class ReportService {
     this.compactor = compactor;
     this.catalog = catalog;
     this.losses = losses;
+    this.alerts = alerts;
     this.peers = peers;
     configuredView = writer.getView().updateTopology(Topology.fromConfig(config));
     ratesSampledAtNanos = platform.clock().getMonotonicNanos();
@@ -183,7 +186,7 @@ public final class ReportService {
     long nowNanos = platform.clock().getMonotonicNanos();
     recordAge(nowNanos);
     OptionalLong ageNanos = ages.computeAgeNanos(nowNanos);
-    UnreportedBreaks.ClaimedBreaks breaks = losses.collectClaimedBreaks();
+
     return new NodeReport(
         !gate.isOpen(),
         durableState.getState().timeline(),
@@ -200,8 +203,7 @@ public final class ReportService {
             catalog.isRecovering(),
             losses.getLostCuts(),
             missingCuts,
-            breaks.overdue(),
-            breaks.pending()),
+            alerts.collectAlerts(losses.listReportsByGroup())),
         ageNanos.isPresent() ? ageNanos.getAsLong() : null,
         evidence == null
             ? null

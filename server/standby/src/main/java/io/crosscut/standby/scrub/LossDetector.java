@@ -12,9 +12,8 @@ import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.ExpiryCheckResult;
 import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ShippingProtocol.BaseState;
-import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.SourceHistory;
-import io.crosscut.standby.divergence.UnreportedBreaks.ClaimedBreaks;
 import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.read.RecentReports;
 import io.crosscut.standby.recovery.RecoveryGate;
@@ -23,11 +22,9 @@ import io.crosscut.standby.store.GroupView;
 import io.crosscut.standby.store.SequenceSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -57,7 +54,7 @@ public final class LossDetector {
   private final String nodeName;
   private final StoreWriter writer;
   private final RecoveryGate gate;
-  private final Supplier<ClaimedBreaks> claimedBreaks;
+  private final Supplier<List<LossAlert>> alerts;
   private final Supplier<ExpiryCheckResult> expiryCheck;
   private final Consumer<MissingCuts> sender;
   private final RecentReports<MissingCuts> reports;
@@ -74,13 +71,13 @@ public final class LossDetector {
       String nodeName,
       StoreWriter writer,
       RecoveryGate gate,
-      Supplier<ClaimedBreaks> claimedBreaks,
+      Supplier<List<LossAlert>> alerts,
       Supplier<ExpiryCheckResult> expiryCheck,
       Consumer<MissingCuts> sender) {
     this.nodeName = nodeName;
     this.writer = writer;
     this.gate = gate;
-    this.claimedBreaks = claimedBreaks;
+    this.alerts = alerts;
     this.expiryCheck = expiryCheck;
     this.sender = sender;
     reports = new RecentReports<>(platform.clock(), REPORT_EXPIRY_NANOS);
@@ -107,22 +104,10 @@ public final class LossDetector {
     return lostCuts;
   }
 
-  /** Returns the breaks of this node's present claims, and those of all reporting nodes. */
-  public ClaimedBreaks collectClaimedBreaks() {
-    ClaimedBreaks own = claimedBreaks.get();
-    Set<HistoryBreak> overdue = new LinkedHashSet<>(own.overdue());
-    Set<HistoryBreak> pending = new LinkedHashSet<>(own.pending());
-    for (MissingCuts report : reports.listRecent().values()) {
-      overdue.addAll(report.overdueBreaks());
-      pending.addAll(report.pendingBreaks());
-    }
-    return new ClaimedBreaks(List.copyOf(overdue), List.copyOf(pending));
-  }
-
   /**
-   * Sends a changed break or check result before the next interval. Only catalog nodes use them.
+   * Sends a changed alert or check result before the next interval. Only catalog nodes use them.
    */
-  public void publishClaimedBreaks() {
+  public void publishChanges() {
     if (sentReport != null) {
       publishReport(sentReport.cuts(), sentReport.foreignCopies(), false);
     }
@@ -228,15 +213,14 @@ public final class LossDetector {
 
   private void publishReport(
       LostCuts cuts, Map<String, IntervalSet> foreignCopies, boolean sendsUnchanged) {
-    ClaimedBreaks breaks = claimedBreaks.get();
+
     MissingCuts report =
         new MissingCuts(
             writer.getView().getGroup(),
             cuts,
             CombinedCopies.listIntactDeltas(writer.getDurableState(), cuts),
             foreignCopies,
-            breaks.overdue(),
-            breaks.pending(),
+            alerts.get(),
             expiryCheck.get());
     reports.addReport(nodeName, report);
     if (sendsUnchanged || !report.equals(sentReport)) {

@@ -8,7 +8,6 @@ import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.Watermark;
 import java.io.IOException;
-import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +28,6 @@ final class CatalogLogSizeTest {
   }
 
   private static CommitPromotion createCommit(String location) {
-    return new CommitPromotion(
-        new Promotion(2, Watermark.NONE, new UUID(0, 0), location, false), List.of());
+    return new CommitPromotion(new Promotion(2, Watermark.NONE, new UUID(0, 0), location, false));
   }
 }

@@ -50,7 +50,7 @@ final class CatalogUpgradeTest {
 
   @Test
   void promotionInTheLogKeepsTheRetentionVersion() throws IOException {
-    Execute command = new Execute(0, new CommitPromotion(PROMOTION, List.of()));
+    Execute command = new Execute(0, new CommitPromotion(PROMOTION));
 
     assertThat(computeRetention(CatalogState.INITIAL, command)).isEqualTo(Retention.NONE);
   }

@@ -3,11 +3,9 @@ package io.crosscut.standby.catalog;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.simulation.SimulatedProcess;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -148,11 +146,6 @@ final class FakeStandby implements CatalogHost {
             callback.accept(watermark);
           }
         });
-  }
-
-  @Override
-  public List<HistoryBreak> listUnreportedBreaks() {
-    return List.of();
   }
 
   @Override

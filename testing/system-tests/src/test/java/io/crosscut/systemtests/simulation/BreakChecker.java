@@ -16,9 +16,6 @@ final class BreakChecker {
   /** The cuts whose release an operator has requested. That also ends an automatic hold. */
   final Set<Long> releasedEpochs = new TreeSet<>();
 
-  /** The last closed cuts of copies' breaks that have been held. */
-  private final Set<Long> heldCopyEpochs = new TreeSet<>();
-
   private final ExpectedBackup expected;
 
   private final FlagOracle oracle;
@@ -32,10 +29,17 @@ final class BreakChecker {
    * Checks that the oldest unflagged state survives, also if it was in danger before the report.
    */
   void checkClosedCutIsRestorable(IntervalSet savedEpochs) {
+    IntervalSet restorable = expected.getRetention().selectRestorable(savedEpochs);
+    for (long epoch : oracle.lastClosedEpochs) {
+      requireTrue(
+          restorable.contains(epoch) || releasedEpochs.contains(epoch),
+          "rule 21: the last closed cut %d has expired; %s",
+          epoch,
+          expected.getRetention());
+    }
     for (HistoryBreak historyBreak : listBreaksWithHold(savedEpochs)) {
       requireTrue(
-          expected.getRetention().selectRestorable(savedEpochs).findFirstPresent(0)
-              <= historyBreak.lastClosedEpoch(),
+          restorable.findFirstPresent(0) <= historyBreak.lastClosedEpoch(),
           "rule 14: every cut that %s leaves unflagged has expired; %s",
           historyBreak,
           expected.getRetention());
@@ -88,36 +92,20 @@ final class BreakChecker {
         .filter(epoch -> epoch < cutEpoch)
         .anyMatch(
             epoch ->
-                historyBreak.isFromCopy()
-                    ? epoch > historyBreak.getReportEpoch()
-                    : expected.getTopology().listSourcesAt(epoch).getFirst().timeline()
+                epoch > historyBreak.getReportEpoch()
+                    && (historyBreak.isFromCopy()
+                        || expected.getTopology().listSourcesAt(epoch).getFirst().timeline()
                             > source.timeline()
                         || source.generations().stream()
                             .anyMatch(
                                 generation ->
                                     generation.firstEpoch() > historyBreak.generation()
-                                        && generation.firstEpoch() <= epoch));
-  }
-
-  /** An old image can name a cut that has expired before the catalog learns of that image. */
-  private boolean hasExpiredBeforeHold(HistoryBreak historyBreak, IntervalSet savedEpochs) {
-    if (!historyBreak.isFromCopy()) {
-      return false;
-    }
-    Retention retention = expected.getRetention();
-    long epoch =
-        savedEpochs.intersect(IntervalSet.ofRange(1, historyBreak.lastClosedEpoch())).getLast();
-    if (retention.heldEpochs().contains(epoch)
-        && epoch != retention.getPolicy().provisionalEpoch()) {
-      heldCopyEpochs.add(epoch);
-    }
-    return epoch < retention.floorEpoch() && !heldCopyEpochs.contains(epoch);
+                                        && generation.firstEpoch() <= epoch)));
   }
 
   private List<HistoryBreak> listBreaksWithHold(IntervalSet savedEpochs) {
     return expected.getTopology().sources().stream()
         .flatMap(source -> source.breaks().stream())
-        .filter(historyBreak -> !hasExpiredBeforeHold(historyBreak, savedEpochs))
         .filter(historyBreak -> historyBreak.lastClosedEpoch() >= savedEpochs.findFirstPresent(0))
         .filter(
             historyBreak ->

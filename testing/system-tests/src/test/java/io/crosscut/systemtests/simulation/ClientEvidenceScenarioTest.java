@@ -7,6 +7,7 @@ import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -52,7 +53,8 @@ final class ClientEvidenceScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void proofFlagsTheCutsBeforeALaterBreakOnlyIfTheyLackIt(boolean reseedsFirst) throws IOException {
+  void proofWithoutADependentWriteRaisesAnAlertAndFlagsNoCut(boolean reseedsFirst)
+      throws IOException {
     WriteProof cloneProof = sendWrite(clone.getService());
     WriteProof savedProof = sendWrite(region.getService(source.name));
     clone.stop();
@@ -68,12 +70,18 @@ final class ClientEvidenceScenarioTest extends Scenario {
     }
 
     presentProof(savedProof);
-    assertThat(getHistory(source).breaks()).containsExactly(rollback);
+    assertThat(getHistory(source).alerts())
+        .noneMatch(alert -> alert.lastIntactEpoch() <= savedProof.epoch());
 
     presentProof(cloneProof);
     assertThat(getHistory(source).breaks())
         .map(HistoryBreak::lastClosedEpoch)
-        .containsExactly(rollback.lastClosedEpoch(), cloneProof.savedEpoch());
+        .containsExactly(rollback.lastClosedEpoch());
+    assertThat(getHistory(source).alerts())
+        .map(LossAlert::lastIntactEpoch)
+        .contains(cloneProof.savedEpoch());
+    assertThat(system.checker.expected.createFlags().listBreaks(rollback.lastClosedEpoch()))
+        .isEmpty();
   }
 
   private void presentProof(WriteProof proof) {

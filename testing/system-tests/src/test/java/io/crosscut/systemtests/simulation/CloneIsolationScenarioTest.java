@@ -6,7 +6,6 @@ import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.agent.election.HostIdentity;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedClusters;
 import java.io.IOException;
 import java.util.List;
@@ -203,7 +202,8 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
 
     replaceImageBySource(image);
 
-    assertThat(getHistory(database).breaks()).singleElement().matches(HistoryBreak::isFromCopy);
+    assertThat(getHistory(database).breaks()).isEmpty();
+    assertThat(getHistory(database).alerts()).hasSize(1);
     assertCutsAreClosedOrFlagged();
   }
 

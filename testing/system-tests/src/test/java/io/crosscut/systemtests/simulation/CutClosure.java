@@ -79,11 +79,6 @@ final class CutClosure {
     }
   }
 
-  /** Returns whether the cut has {@code write} of {@code source}. */
-  boolean containsWrite(ExpectedSource source, Write write) {
-    return content.get(source).contains(write);
-  }
-
   /**
    * Returns whether a standby may have deleted the fingerprint at the position of {@code write}.
    */
@@ -92,7 +87,7 @@ final class CutClosure {
         write.source, write.position, expected.getRetention().floorEpoch());
   }
 
-  private boolean isLost(ExpectedSource source, Write write) {
+  boolean isLost(ExpectedSource source, Write write) {
     return !content.get(source).lineage().getContent().contains(write);
   }
 }

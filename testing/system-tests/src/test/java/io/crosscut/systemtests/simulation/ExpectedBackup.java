@@ -8,6 +8,7 @@ import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
@@ -39,6 +40,7 @@ final class ExpectedBackup {
   private final Map<List<Long>, Topology> topologies = new HashMap<>();
   private Topology topology = Topology.NONE;
   private Retention retention = Retention.NONE;
+  private Watermark watermark = Watermark.NONE;
   private int compactedBaseCount;
   private int multipartBaseCount;
 
@@ -89,9 +91,23 @@ final class ExpectedBackup {
     return retention;
   }
 
-  /** Returns the flags that the standbys have stored. */
+  /** Returns what the watermarks on all disks show together. */
+  Watermark getWatermark() {
+    return watermark;
+  }
+
+  void acceptWatermark(Watermark stored) {
+    watermark = watermark.getMaximum(stored);
+  }
+
+  /** Returns the flags of the stored breaks. */
+  CutFlags createBreakFlags() {
+    return CutFlags.create(topology, retention).removeDroppedBreaks(topology, watermark);
+  }
+
+  /** Returns the flags of the stored breaks, and of the alerts in the topology. */
   CutFlags createFlags() {
-    return CutFlags.create(topology, retention);
+    return createBreakFlags().addAlerts(topology, retention, watermark, topology.listAlerts());
   }
 
   int getCompactedBaseCount() {

@@ -6,6 +6,7 @@ import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.simulation.ModelState;
@@ -38,6 +39,9 @@ final class ExpectedSource {
 
   /** See {@link #receivesMacs}. */
   boolean receivesEvidence;
+
+  /** Every write that this host has appended, also the lost ones. */
+  final List<Write> appendedWrites = new ArrayList<>();
 
   private final List<Lineage.Prefix> snapshots = new ArrayList<>();
   private final Set<Generation.Cause> allowedCauses = EnumSet.of(Generation.Cause.ADDED);
@@ -141,6 +145,11 @@ final class ExpectedSource {
     return isBroken() || breakReportAllowed;
   }
 
+  /** Returns whether an alert can be right. */
+  boolean mayHaveLostWrites() {
+    return mayHaveBreak() || hasWritingClone();
+  }
+
   void allowBreakReport() {
     breakReportAllowed = true;
   }
@@ -183,6 +192,11 @@ final class ExpectedSource {
         "rule 12: %s has lost nothing, but has the breaks %s",
         name,
         history.breaks());
+    requireTrue(
+        mayHaveLostWrites() || history.alerts().isEmpty(),
+        "rule 21: %s has lost nothing, but has the alerts %s",
+        name,
+        history.alerts());
     newestGeneration = Math.max(newestGeneration, history.generations().getLast().firstEpoch());
     Generation previous = history.generations().getFirst();
     for (Generation generation : history.generations()) {
@@ -215,12 +229,19 @@ final class ExpectedSource {
         listBreaks(topology));
   }
 
-  List<HistoryBreak> listBreaks(Topology topology) {
-    return topology.findSource(timeline, name).map(SourceHistory::breaks).orElse(List.of());
+  void checkLostDiskHasAlert(Topology topology) {
+    requireTrue(
+        !isBroken() || !listAlerts(topology).isEmpty(),
+        "rule 21: %s has lost its disk, but has no alert",
+        name);
   }
 
-  List<HistoryBreak> listCopyBreaks(Topology topology) {
-    return listBreaks(topology).stream().filter(HistoryBreak::isFromCopy).toList();
+  List<LossAlert> listAlerts(Topology topology) {
+    return topology.findSource(timeline, name).map(SourceHistory::alerts).orElse(List.of());
+  }
+
+  List<HistoryBreak> listBreaks(Topology topology) {
+    return topology.findSource(timeline, name).map(SourceHistory::breaks).orElse(List.of());
   }
 
   private static List<HistoryBreak> listOwnBreaks(List<HistoryBreak> breaks) {
@@ -232,6 +253,7 @@ final class ExpectedSource {
     write.predecessor = lineage.writes.isEmpty() ? null : lineage.writes.getLast();
     write.logIndex = lineage.writes.size();
     lineage.writes.add(write);
+    appendedWrites.add(write);
   }
 
   /** Records which write the service's log ended with when it issued {@code proof}. */

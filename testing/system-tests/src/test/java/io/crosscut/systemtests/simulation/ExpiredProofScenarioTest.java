@@ -2,7 +2,6 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -17,7 +16,6 @@ final class ExpiredProofScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB295", failure = BREAKS_OF_HELD_CUT)
   void proofOfACompactedWriteLeavesTheLastClosedCutUnflagged() throws IOException {
     assertProofFlagsNoClosedCut(/* expiresFingerprint= */ true);
   }

@@ -1,7 +1,10 @@
 package io.crosscut.systemtests.simulation;
 
+import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CutFlags;
-import io.crosscut.protocol.topology.Topology;
+import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.systemtests.simulation.CutClosure.MissingWrite;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,14 +16,16 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
- * Derives from the true history which cuts must be flagged (rules 20 and 21), and compares the
- * stored flags with that. It reads only which cuts a break flags, and its source.
+ * Derives from the true history which cuts must be flagged and which may be (rules 20 and 21), and
+ * compares the backup's flags with that. Of a flag, it reads only its cuts and its source.
  */
 final class FlagOracle {
   /**
-   * A break of {@code source} must flag the cuts from {@code epoch} on, through the first
+   * A flag of {@code source} must cover the cuts from {@code epoch} on, through the first
    * acknowledged cut at or after {@code listedEpoch}.
    *
    * @param listedEpoch the first cut whose acknowledgement waives this cause
@@ -30,8 +35,11 @@ final class FlagOracle {
   /** The cuts of all requests to acknowledge. Each may have taken effect. */
   final NavigableSet<Long> requestedAcknowledgements = new TreeSet<>();
 
-  /** The cuts of the confirmed requests. Each must take effect. */
+  /** The cuts of the requests that the backup has confirmed. */
   final NavigableSet<Long> confirmedAcknowledgements = new TreeSet<>();
+
+  /** Each unflagged cut whose successor a tracked write or a reseed has left unclosed. */
+  final Set<Long> lastClosedEpochs = new TreeSet<>();
 
   private final ExpectedBackup expected;
   private final NavigableSet<Long> savedEpochs = new TreeSet<>();
@@ -45,8 +53,17 @@ final class FlagOracle {
   /** The lost writes that have an entry in {@link #requiredFlags}. */
   private final Set<Write> requiredWrites = new HashSet<>();
 
-  /** For each lost write, the first cut with the proof of it or of a later write of its log. */
+  /** The lost writes that a checked proof in a saved cut has named. */
+  private final Set<Write> provenWrites = new HashSet<>();
+
+  /**
+   * For each lost write, the first cut that has the proof of it or of a later write of its log, or
+   * that follows the reseed of that log.
+   */
   private final Map<Write, Long> listedEpochs = new HashMap<>();
+
+  /** The cuts that have a new missing dependency, or follow the reseed of a diverged source. */
+  private final Set<Long> causeEpochs = new HashSet<>();
 
   private CutFlags checkedFlags = CutFlags.NONE;
 
@@ -56,18 +73,30 @@ final class FlagOracle {
 
   /** Adds the next saved cut. Call {@link #checkStoredFlags} afterwards. */
   void addCut(CutClosure cut) {
+    long previousEpoch = savedEpochs.isEmpty() ? 0 : savedEpochs.last();
+    int previousFlagCount = requiredFlags.size();
     savedEpochs.add(cut.epoch);
+    for (ExpectedSource source : listDivergedSources(previousEpoch, cut.epoch)) {
+      causeEpochs.add(cut.epoch);
+      source.appendedWrites.stream()
+          .filter(write -> cut.isLost(source, write))
+          .forEach(write -> listedEpochs.putIfAbsent(write, cut.epoch));
+    }
     for (ExpectedSource source : cut.reseededSources) {
       requiredFlags.add(
           new RequiredFlag(source, cut.epoch, cut.epoch, "it follows the reseed of a lost disk"));
     }
     cut.missingWrites.stream().filter(MissingWrite::isProven).forEach(each -> listWrite(cut, each));
-    // The scenarios of KB255 and KB294 check their own writes, which list no dependencies.
-    cut.missingWrites.stream()
-        .filter(missing -> !missing.dependent().dependencies.isEmpty())
-        .forEach(missing -> requireFlag(cut.epoch, missing));
+    cut.missingWrites.forEach(missing -> requireFlag(cut.epoch, missing));
+    CutFlags breakFlags = expected.createBreakFlags();
+    if (requiredFlags.size() > previousFlagCount
+        && previousEpoch > 0
+        && !isFlagged(breakFlags, previousEpoch)
+        && isFlagged(breakFlags, cut.epoch)) {
+      lastClosedEpochs.add(previousEpoch);
+    }
     if (checkedFlags.equals(expected.createFlags())) {
-      checkFlags(checkedFlags, savedEpochs.tailSet(cut.epoch, true));
+      checkCuts(savedEpochs.tailSet(cut.epoch, true));
     }
   }
 
@@ -76,7 +105,25 @@ final class FlagOracle {
     CutFlags flags = expected.createFlags();
     if (!flags.equals(checkedFlags)) {
       checkedFlags = flags;
-      checkFlags(flags, savedEpochs);
+      checkCuts(savedEpochs);
+    }
+  }
+
+  /**
+   * Checks a reader's {@code flags}, which include the alerts that only standbys have.
+   *
+   * @param acknowledgedEpoch the last cut that they may cover
+   */
+  void checkFinalFlags(CutFlags flags, long acknowledgedEpoch) {
+    checkFlagStarts(flags, savedEpochs, epoch -> causeEpochs.contains(epoch) || isAtRisk(epoch));
+    for (long epoch : savedEpochs.tailSet(acknowledgedEpoch, false)) {
+      requireTrue(
+          !isFlagged(flags, epoch),
+          "rule 21: cut %d follows the acknowledged cut %d and no further loss, but has the breaks"
+              + " %s",
+          epoch,
+          acknowledgedEpoch,
+          flags.listBreaks(epoch));
     }
   }
 
@@ -85,9 +132,8 @@ final class FlagOracle {
    * preceded the report, {@link #areLateFlagsPresent} applies instead.
    */
   void checkLateFlags() {
-    Topology topology = expected.getTopology();
     lateFlags.values().stream()
-        .filter(flag -> flag.source.timeline == topology.timeline())
+        .filter(flag -> flag.source.timeline == expected.getTopology().timeline())
         .forEach(flag -> checkRequiredFlag(expected.createFlags(), savedEpochs, flag));
   }
 
@@ -95,18 +141,32 @@ final class FlagOracle {
    * Returns whether a reader's {@code flags} cover every unclosed cut, also of untracked writes.
    */
   boolean areLateFlagsPresent(CutFlags flags) {
-    return lateFlags.values().stream()
-            .allMatch(flag -> findUnflaggedCut(flags, savedEpochs, flag).isEmpty())
-        && requiredFlags.stream()
-            .allMatch(flag -> findUnflaggedCut(flags, savedEpochs, flag).isEmpty());
+    return Stream.concat(requiredFlags.stream(), lateFlags.values().stream())
+        .allMatch(flag -> findUnflaggedCut(flags, savedEpochs, flag).isEmpty());
+  }
+
+  /**
+   * Returns the sources that have lost writes, and start a generation after {@code previousEpoch}.
+   */
+  private List<ExpectedSource> listDivergedSources(long previousEpoch, long epoch) {
+    return expected.getTopology().listSourcesAt(epoch).stream()
+        .filter(source -> source.getGenerationAt(epoch).firstEpoch() > previousEpoch)
+        .map((SourceHistory source) -> expected.getSource(source.timeline(), source.getName()))
+        .filter(ExpectedSource::mayHaveBreak)
+        .toList();
   }
 
   /** A proof also implies the earlier writes of its log, so its waiver covers those. */
   private void listWrite(CutClosure cut, MissingWrite missing) {
+    if (!provenWrites.contains(missing.lost())) {
+      causeEpochs.add(cut.epoch);
+    }
+    if (!missing.isTracked()) {
+      return;
+    }
+    provenWrites.add(missing.lost());
     for (Write write = missing.lost();
-        write != null
-            && !listedEpochs.containsKey(write)
-            && !cut.containsWrite(missing.source(), write);
+        write != null && !listedEpochs.containsKey(write) && cut.isLost(missing.source(), write);
         write = write.predecessor) {
       listedEpochs.put(write, cut.epoch);
     }
@@ -119,34 +179,57 @@ final class FlagOracle {
             epoch,
             listedEpochs.getOrDefault(missing.lost(), epoch),
             missing.toString());
-    if (!missing.isTracked()) {
-      if (!missing.isProven()) {
-        lateFlags.putIfAbsent(missing.source(), flag);
-      }
-    } else if (requiredWrites.add(missing.lost())) {
+    if (missing.isTracked() && requiredWrites.add(missing.lost())) {
       requiredFlags.add(flag);
+    } else if (!missing.isTracked() && !missing.isProven()) {
+      lateFlags.putIfAbsent(missing.source(), flag);
     }
   }
 
-  private void checkFlags(CutFlags flags, NavigableSet<Long> epochs) {
-    requiredFlags.forEach(flag -> checkRequiredFlag(flags, epochs, flag));
+  /** A break needs a cause in the cut's content. An alert needs an untracked write and a loss. */
+  private void checkCuts(NavigableSet<Long> epochs) {
+    CutFlags breakFlags = expected.createBreakFlags();
+    requiredFlags.forEach(flag -> checkRequiredFlag(breakFlags, epochs, flag));
+    checkFlagStarts(breakFlags, epochs, causeEpochs::contains);
+    checkFlagStarts(checkedFlags, epochs, epoch -> causeEpochs.contains(epoch) || isAtRisk(epoch));
+  }
+
+  /** Returns whether a source has lost writes, and cut {@code epoch} counts as untracked. */
+  private boolean isAtRisk(long epoch) {
+    Long previousEpoch = savedEpochs.lower(epoch);
+    IntervalSet addedEpochs =
+        IntervalSet.ofRange(previousEpoch == null ? 1 : previousEpoch + 1, epoch);
+    return !expected.getWatermark().untrackedCuts().intersect(addedEpochs).isEmpty()
+        && expected.getSources().stream().anyMatch(ExpectedSource::mayHaveLostWrites);
+  }
+
+  private void checkFlagStarts(CutFlags flags, NavigableSet<Long> epochs, LongPredicate hasCause) {
+    for (long epoch : flags.flags().isEmpty() ? Set.<Long>of() : epochs) {
+      Long previousEpoch = savedEpochs.lower(epoch);
+      requireTrue(
+          !isFlagged(flags, epoch)
+              || (previousEpoch != null && isFlagged(flags, previousEpoch))
+              || hasCause.test(epoch),
+          "rule 21: cut %d lacks no new dependency, and follows no reseed and no flagged cut, but"
+              + " has the breaks %s; the acknowledged cuts are %s",
+          epoch,
+          flags.listBreaks(epoch),
+          requestedAcknowledgements);
+    }
   }
 
   private void checkRequiredFlag(CutFlags flags, NavigableSet<Long> epochs, RequiredFlag flag) {
-    findUnflaggedCut(flags, epochs, flag)
-        .ifPresent(
-            epoch -> {
-              throw new AssertionError(
-                  ("rule 20: no break of %s flags cut %d, although cut %d is not closed: %s; the"
-                          + " acknowledged cuts are %s, and the flags are %s")
-                      .formatted(
-                          flag.source.name,
-                          epoch,
-                          flag.epoch,
-                          flag.cause,
-                          requestedAcknowledgements,
-                          flags.flags()));
-            });
+    Optional<Long> unflaggedEpoch = findUnflaggedCut(flags, epochs, flag);
+    requireTrue(
+        unflaggedEpoch.isEmpty(),
+        "rule 20: no break of %s flags cut %d, although cut %d is not closed: %s; the acknowledged"
+            + " cuts are %s, and the flags are %s",
+        flag.source.name,
+        unflaggedEpoch.orElse(0L),
+        flag.epoch,
+        flag.cause,
+        requestedAcknowledgements,
+        flags);
   }
 
   private Optional<Long> findUnflaggedCut(
@@ -159,5 +242,9 @@ final class FlagOracle {
                 flags.listBreaks(epoch).stream()
                     .noneMatch(historyBreak -> historyBreak.source().equals(flag.source.name)))
         .findFirst();
+  }
+
+  private static boolean isFlagged(CutFlags flags, long epoch) {
+    return !flags.listBreaks(epoch).isEmpty();
   }
 }

@@ -85,7 +85,7 @@ final class LinkOutageEvidenceScenarioTest extends PaymentScenario {
 
     region.nodes.forEach(SimulatedNode::startIfStopped);
     assertCutsAreClosedOrFlagged();
-    assertThat(getHistory(database).breaks()).hasSize(1);
+    assertThat(getHistory(database).alerts()).hasSize(1);
   }
 
   @Test

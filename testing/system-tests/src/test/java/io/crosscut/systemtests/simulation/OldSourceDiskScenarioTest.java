@@ -10,6 +10,7 @@ import io.crosscut.client.HybridTimestamp;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
@@ -71,10 +72,10 @@ final class OldSourceDiskScenarioTest extends Scenario {
     system.checker.flags.checkLateFlags();
   }
 
-  /** A promotion could precede the report, and would then take such a cut without a flag. */
+  /** A promotion can precede the report of the divergence, and take such a cut. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void savesNoCutBetweenHearingAnOldDiskAndTheReportOfItsBreak(int group) throws IOException {
+  void cutsBetweenHearingAnOldDiskAndTheReportOfItsBreakHaveAnAlert(int group) throws IOException {
     startSystem(group);
     List<String> lateHost = List.of(region.getHost(getSource(1)).getName());
     simulation.getNetwork().partition(lateHost, region.coordinatorHosts);
@@ -82,12 +83,13 @@ final class OldSourceDiskScenarioTest extends Scenario {
     rollBackSource(region, source, oldDisk);
     region.nodes.forEach(SimulatedNode::startIfStopped);
     simulation.runFor(Duration.ofSeconds(1));
-    long savedEpoch = system.checker.getSavedEpoch();
     simulation.getNetwork().healAll();
     simulation.runFor(Duration.ofMillis(900));
 
-    assertThat(getHistory(source).breaks()).isEmpty();
-    assertThat(system.checker.getSavedEpoch()).isEqualTo(savedEpoch);
+    CutFlags flags = system.getLatestReading().createFlags(system.checker.expected.getTopology());
+    assertThat(getHistory(source).isCurrentGenerationBroken()).isFalse();
+    assertThat(flags.listAlerts(system.checker.getAnnouncedEpoch())).isNotEmpty();
+    assertThat(system.checker.flags.areLateFlagsPresent(flags)).isTrue();
     reseedWhenDiverged(source);
     awaitFreshCut();
   }

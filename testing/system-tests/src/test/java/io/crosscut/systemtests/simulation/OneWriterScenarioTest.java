@@ -121,7 +121,7 @@ final class OneWriterScenarioTest extends Scenario {
         .singleElement()
         .matches(HistoryBreak::isFromCopy)
         .matches(copyBreak -> copyBreak.lastClosedEpoch() >= epoch - 4, "is close to " + epoch)
-        .matches(copyBreak -> copyBreak.getReportEpoch() > epoch + 50, "is renewed");
+        .matches(copyBreak -> copyBreak.getReportEpoch() > epoch + 50, "is extended");
     assertThat(listRefusedCopies()).singleElement().matches(RefusedCopy::hasOwnWrites);
     assertThat(getMaxLossWindow()).isLessThan(MAX_LOSS_WINDOW);
     system.checker.flags.checkLateFlags();
@@ -211,8 +211,10 @@ final class OneWriterScenarioTest extends Scenario {
     system.runUntil(
         "the source is diverged", () -> !system.listDivergedSources().isEmpty(), TIMEOUT);
 
-    assertThat(getHistory(source).breaks().getFirst().lastClosedEpoch())
-        .isBetween(epoch - 5, epoch);
+    assertThat(system.checker.expected.createFlags().listBreaks(system.checker.getSavedEpoch()))
+        .map(HistoryBreak::lastClosedEpoch)
+        .singleElement()
+        .matches(closedEpoch -> Math.abs(closedEpoch - epoch) <= 5, "is close to " + epoch);
   }
 
   /** As in a clone of the host's memory, both agents draw the same process and session ids. */

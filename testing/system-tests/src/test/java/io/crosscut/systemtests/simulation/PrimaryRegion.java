@@ -2,7 +2,6 @@ package io.crosscut.systemtests.simulation;
 
 import io.crosscut.agent.Agent;
 import io.crosscut.agent.election.HostIdentity;
-import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.Source;
 import io.crosscut.coordinator.Coordinator;
@@ -104,7 +103,7 @@ final class PrimaryRegion {
               parameters,
               activeSources,
               this::selectService,
-              this::isSentAsDependency);
+              _ -> sendsDependencies);
       client.start();
       if (index == 0 && parameters.hasBlobs() && simulation.getRandom().nextInt(6) == 0) {
         client.uploadLargeBlob();
@@ -297,12 +296,5 @@ final class PrimaryRegion {
 
   private void addNode(String name, Address address, SimulatedHost.EntryPoint entryPoint) {
     nodes.add(new SimulatedNode(name, simulation.getHost(address.host()), entryPoint));
-  }
-
-  /** See {@link ExpectedSource#receivesMacs}. */
-  private boolean isSentAsDependency(WriteProof proof) {
-    return sendsDependencies
-        && sources.stream()
-            .anyMatch(source -> source.name.equals(proof.source()) && source.receivesMacs());
   }
 }

@@ -218,6 +218,7 @@ final class PromiseChecker {
     for (GroupImage group : changedGroups) {
       saved = saved.getMaximum(group.scanDisks());
     }
+    expected.acceptWatermark(saved);
     if (!expected.getTopology().equals(previousTopology)) {
       recordFullGroups();
     }

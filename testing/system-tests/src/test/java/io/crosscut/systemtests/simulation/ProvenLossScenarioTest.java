@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
@@ -56,7 +57,7 @@ final class ProvenLossScenarioTest extends PaymentScenario {
     loseRowWhileTheAgentIsDown();
     promoteTimeline();
     requireRefusedWait(List.of(row.replyProof));
-    long closedEpoch = row.replyProof.savedEpoch();
+    long closedEpoch = message.replyClock.epoch() - 1;
     system.runUntil(
         "the floor has passed the last closed cut",
         () -> system.checker.expected.getRetention().floorEpoch() > closedEpoch,
@@ -131,7 +132,7 @@ final class ProvenLossScenarioTest extends PaymentScenario {
     database.receivesEvidence = false;
     writePayment(clone.getService());
     simulation.runFor(FAULT_DURATION);
-    long closedEpoch = getHistory(database).breaks().getFirst().lastClosedEpoch();
+    long closedEpoch = getFlags().flags().getFirst().historyBreak().lastClosedEpoch();
     promoteTimeline();
 
     assertCutsAreClosedOrFlagged();
@@ -139,7 +140,7 @@ final class ProvenLossScenarioTest extends PaymentScenario {
   }
 
   @Test
-  void standbysDecideAProofWhoseFingerprintTheServiceHasLost() throws IOException {
+  void waitDecidesAProofWhoseFingerprintTheServiceHasLost() throws IOException {
     startWithoutClients(SystemParameters.createBuilder().withBacklogLimitBytes(1L << 20));
     Write savedRow = writeRow();
     simulation.runFor(SECOND);
@@ -154,10 +155,10 @@ final class ProvenLossScenarioTest extends PaymentScenario {
 
     presentProof(savedRow);
     simulation.runFor(FAULT_DURATION);
-    assertThat(disk.exists(getDatabaseDirectory().resolve("unconfirmed-losses"))).isTrue();
-    assertThat(getFlags().flags()).isEmpty();
+    assertThat(getFlags()).isEqualTo(CutFlags.NONE);
 
     presentProof(row);
+    requireRefusedWait(List.of(row.replyProof));
     assertCutsAreClosedOrFlagged();
     assertThat(disk.exists(getDatabaseDirectory().resolve("lost-writes"))).isFalse();
   }

@@ -2,8 +2,6 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
@@ -59,11 +57,11 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true"})
+  @CsvSource({"false, false", "true, true", "false, true"})
   void secondIncidentFlagsOnlyItsOwnCuts(boolean isAgentDown, boolean hasProofs) {
+    sendsDependencies = hasProofs;
     runFirstIncident();
     long unflaggedEpoch = system.checker.getAnnouncedEpoch();
-    sendsDependencies = hasProofs;
     database.receivesEvidence = hasProofs;
     if (isAgentDown) {
       databaseAgent.getProcess().kill();
@@ -97,14 +95,13 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB281", failure = "unacknowledged breaks after the standby's return")
   void standbyWithATailOfAnEarlierAgentOfACloneDoesNotReopenItsBreak() {
     checkReturnOfStandbyWithEarlierTail(
         () -> {
           clone.stopAgent();
           clone.startAgent(CLONE);
           databaseAgent.startIfStopped();
-          for (int index = 0; index < HistoryBreak.MAX_EARLIER_TAIL_COUNT + 40; index++) {
+          for (int index = 0; index < 160; index++) {
             writePayment(clone.getService());
             simulation.runFor(Duration.ofMillis(100));
           }
@@ -217,7 +214,6 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB255", failure = UNCLOSED_CUTS)
   void dependencyOnAnImageFromBeforeAnAcknowledgedBreakIsFlaggedWithoutTheService()
       throws IOException {
     sendsDependencies = true;

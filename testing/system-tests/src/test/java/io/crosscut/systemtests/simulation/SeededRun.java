@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.coordinator.Coordinator;
 import io.crosscut.protocol.message.CatalogProtocol.Verify;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.simulation.Simulation;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 
 /**
  * One run of the whole system: a start without faults, a fault phase, and a phase that must
@@ -126,6 +129,10 @@ final class SeededRun {
         system.runUntilFreed(lastEpoch, TIMEOUT);
       }
       system.checker.flags.checkLateFlags();
+      system
+          .getPrimary()
+          .sources
+          .forEach(source -> source.checkLostDiskHasAlert(system.checker.expected.getTopology()));
       operator.findPromotion().ifPresent(this::awaitLateEvidence);
       checkBreakDecisions();
       operator
@@ -264,26 +271,45 @@ final class SeededRun {
         "readers flag the unclosed cuts of the ended timeline",
         () ->
             !system.checker.getRestorableCuts().contains(promotion.finalWatermark().epoch())
-                || system.checker.flags.areLateFlagsPresent(
-                    system.getLatestReading().createFlags(system.checker.expected.getTopology())),
+                || system.checker.flags.areLateFlagsPresent(readFlags()),
         TIMEOUT);
   }
 
-  /** The operator acknowledges the breaks at last. */
+  /** At last, the operator acknowledges the breaks and alerts, as the command does. */
   private void checkBreakDecisions() {
-    BreakChecker breaks = system.checker.breaks;
-    if (!system.checker.expected.getTopology().listBreaksBefore(Long.MAX_VALUE).isEmpty()) {
-      long epoch = system.checker.getAnnouncedEpoch();
-      operator.acknowledgeBreaks();
-      system.runUntil(
-          "the breaks are acknowledged, and their last closed cuts are held",
-          () ->
-              system.checker.flags.confirmedAcknowledgements.contains(epoch)
-                  && system.checker.getAnnouncedEpoch() > epoch
-                  && breaks.hasConverged(system.checker.getAnnouncedWatermark().savedEpochs()),
-          TIMEOUT);
-      breaks.checkFlags(system.checker.getAnnouncedWatermark().savedEpochs());
+    if (readFlags().equals(CutFlags.NONE)) {
+      return;
     }
+    // The clients present their last proofs of lost writes.
+    simulation.runFor(OBSERVATION_TIME);
+    system.runUntil(
+        "an announced cut follows every break and alert",
+        () ->
+            LongStream.concat(
+                    readFlags().listUnacknowledged().stream()
+                        .mapToLong(CutFlags.Flag::lastBrokenEpoch),
+                    readFlags().listUnacknowledgedAlerts().stream()
+                        .mapToLong(LossAlert::reportEpoch))
+                .allMatch(epoch -> epoch < system.checker.getAnnouncedEpoch()),
+        TIMEOUT);
+    BreakChecker breaks = system.checker.breaks;
+    long epoch = system.checker.getAnnouncedEpoch();
+    operator.acknowledgeBreaks();
+    simulation.runFor(OBSERVATION_TIME);
+    system.runUntil(
+        "the breaks are acknowledged, and their last closed cuts are held",
+        () ->
+            system.checker.flags.confirmedAcknowledgements.contains(epoch)
+                && system.checker.getAnnouncedEpoch() > epoch
+                && readFlags().listUnacknowledged().isEmpty()
+                && breaks.hasConverged(system.checker.getAnnouncedWatermark().savedEpochs()),
+        TIMEOUT);
+    system.checker.flags.checkFinalFlags(readFlags(), epoch);
+    breaks.checkFlags(system.checker.getAnnouncedWatermark().savedEpochs());
+  }
+
+  private CutFlags readFlags() {
+    return system.getLatestReading().createFlags(system.checker.expected.getTopology());
   }
 
   /** A verification during the faults may not have reached the damaged node. */

@@ -67,14 +67,14 @@ final class ServiceMaintenance implements TrimmableState {
           evidence.storeSavedEpoch();
           return true;
         },
-        _ -> checkForwardedProofs());
+        _ -> repairLostWritesFile());
   }
 
   /**
    * Uses the thread of the clients' checks. Simulated threads share one of the JVM, so the monitor
    * of {@link ClientEvidence} would not exclude them.
    */
-  private void checkForwardedProofs() {
+  private void repairLostWritesFile() {
     Runnable scheduleNextRun = () -> platform.loop().schedule(INTERVAL_NANOS, this::runRepeatedly);
     if (!source.receivesEvidence) {
       scheduleNextRun.run();
@@ -82,7 +82,7 @@ final class ServiceMaintenance implements TrimmableState {
     }
     checkThread.submit(
         () -> {
-          evidence.checkForwardedProofs();
+          evidence.repairLostWritesFile();
           return true;
         },
         _ -> scheduleNextRun.run());

@@ -2,6 +2,7 @@ package io.crosscut.systemtests.simulation;
 
 import io.crosscut.agent.Agent;
 import io.crosscut.agent.election.HostIdentity;
+import io.crosscut.client.WriteProof;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
@@ -15,6 +16,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -163,6 +166,16 @@ final class SourceCopy {
     return service != null
         && history.getLineage().breakCount > 0
         && history.getLineage().hasOwnWrites();
+  }
+
+  /** Returns the proof of the last write that a clone has acknowledged. */
+  Optional<WriteProof> findLastOwnProof() {
+    return history.equals(source)
+        ? Optional.empty()
+        : history.appendedWrites.reversed().stream()
+            .map(write -> write.replyProof)
+            .filter(Objects::nonNull)
+            .findFirst();
   }
 
   /** Returns whether the agent is refused until it is restarted. */

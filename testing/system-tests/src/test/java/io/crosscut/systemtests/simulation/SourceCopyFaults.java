@@ -3,6 +3,9 @@ package io.crosscut.systemtests.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.agent.election.HostIdentity;
+import io.crosscut.client.WriteProof;
+import io.crosscut.connector.source.Proof;
+import io.crosscut.protocol.topology.LostProofs;
 import io.crosscut.simulation.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +44,7 @@ final class SourceCopyFaults {
   }
 
   /**
-   * Half of the images take requests; with the source's host name, only once they are refused.
+   * Half of the images take requests; with the source's identity, only once they are refused.
    * Returns null if {@link #MAX_RUNNING_COUNT} copies are running.
    */
   Fault bootImage(ExpectedSource source, SimulatedDisk.Snapshot disk) {
@@ -64,12 +67,7 @@ final class SourceCopyFaults {
         keepsIdentity
             ? PrimaryRegion.createHostIdentity(hostName)
             : new HostIdentity(hostName, List.of("mac-" + name)));
-    // Two copies at one location share a break, so only the first is certain to be reported.
-    boolean takesRequests =
-        (!keepsHostName || copyCount == 1)
-            && running.stream()
-                .noneMatch(other -> other.takesRequests && other.source.equals(source))
-            && system.simulation.getRandom().nextBoolean();
+    boolean takesRequests = system.simulation.getRandom().nextBoolean();
     return superviseCopy(source, copy, takesRequests, keepsIdentity);
   }
 
@@ -104,7 +102,6 @@ final class SourceCopyFaults {
     final SourceCopy copy;
     final boolean takesRequests;
     final boolean mayReplaceSource;
-    final long earlierReportCount;
     boolean ended;
 
     /** The source's own agent has reached a witness since then, or the copy is younger. */
@@ -119,7 +116,6 @@ final class SourceCopyFaults {
       this.source = source;
       this.copy = copy;
       this.takesRequests = takesRequests;
-      earlierReportCount = countReports();
     }
 
     void pollCopy() {
@@ -131,7 +127,8 @@ final class SourceCopyFaults {
       }
       boolean isIneligible = !mayReplaceSource || copy.isRefused();
       boolean isPromoted = !system.getPrimary().sources.contains(source);
-      boolean awaitsReport = copy.hasOwnWrites() && countReports() == earlierReportCount;
+      boolean awaitsReport =
+          copy.findLastOwnProof().filter(proof -> !isReported(proof)).isPresent();
       if (isPromoted
           || (isIneligible
               ? ended && !awaitsReport
@@ -150,8 +147,13 @@ final class SourceCopyFaults {
       }
     }
 
-    private long countReports() {
-      return source.listCopyBreaks(system.checker.expected.getTopology()).size();
+    /**
+     * Returns whether an alert has the writes of {@code proof}, even if no write depends on them.
+     */
+    private boolean isReported(WriteProof proof) {
+      Proof converted = new Proof(proof.position(), proof.fingerprint());
+      return source.listAlerts(system.checker.expected.getTopology()).stream()
+          .anyMatch(alert -> LostProofs.containsWrites(alert.lostProofs(), converted));
     }
   }
 }

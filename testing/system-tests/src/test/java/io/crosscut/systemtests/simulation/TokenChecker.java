@@ -14,7 +14,6 @@ import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.topology.Topology;
 import java.util.ArrayList;
@@ -95,8 +94,8 @@ final class TokenChecker {
   /** These waits present the proofs of saved and of stranded writes too. */
   private void checkProvenLosses(WatermarkReader.Reading reading) {
     reading.reports().stream()
-        .flatMap(report -> report.storage().overdueBreaks().stream())
-        .filter(loss -> loss.getReportEpoch() > CutFlags.CLAIM_REPORT_EPOCH)
+        .flatMap(report -> report.storage().alerts().stream())
+        .filter(loss -> !loss.lostProofs().isEmpty())
         .forEach(
             loss ->
                 requireTrue(

@@ -3,7 +3,6 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.SavedHistory;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedClusters;
@@ -75,7 +74,6 @@ final class UnreportedBreakScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB238", failure = "breaks while the groups are partitioned")
   void cutStaysFlaggedWhileTheGroupWithTheClaimReachesNoCatalogNode() {
     startSystem(2);
     runImageWhileTheAgentIsDown();
@@ -110,30 +108,26 @@ final class UnreportedBreakScenarioTest extends Scenario {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void claimIsPendingForEveryReaderUntilItIsOverdue(int group) {
+  void claimIsAnAlertForEveryReaderAtOnce(int group) {
     startSystem(group);
     runImageWhileTheAgentIsDown();
     long epoch = system.checker.getAnnouncedEpoch();
 
-    assertThat(listBreaksOfNewestCut()).hasSize(1);
-    assertThat(getFlagsOfWaits().isFlagPending(epoch)).isTrue();
-
-    simulation.runFor(FAULT_DURATION);
-    assertThat(getFlagsOfWaits().isFlagPending(epoch)).isFalse();
     assertThat(getFlagsOfWaits().listBreaks(epoch)).hasSize(1).isEqualTo(listBreaksOfNewestCut());
+    assertThat(getFlagsOfWaits().listAlerts(epoch))
+        .filteredOn(alert -> alert.detail().contains("its writer has not reported"))
+        .hasSize(1);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void imageWithoutWritesOnlyDelaysReaders(int group) {
+  void alertOfAnImageWithoutWritesEndsWithItsComparison(int group) {
     startSystem(group);
     SourceCopy.bootClone(system, source, oldDisk, CLONE).startAgent(CLONE);
 
-    for (int step = 0; step < 100; step++) {
-      simulation.runFor(Duration.ofMillis(50));
-      assertThat(listBreaksOfNewestCut()).isEqualTo(getFlagsOfWaits().pendingBreaks());
-    }
-    assertThat(listBreaksOfNewestCut()).isEmpty();
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(getFlagsOfWaits()).isEqualTo(CutFlags.NONE);
   }
 
   @Test
@@ -146,7 +140,6 @@ final class UnreportedBreakScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB162", failure = "last closed cut of the copy's break")
   void copyAtTheSameLocationFlagsTheCutsAfterItsFirstWrite() throws IOException {
     assertReplacementFlagsTheCutsAfterItsFirstWrite(
         copy -> copy.startAgent(region.getHost(source).getName()));
@@ -169,9 +162,12 @@ final class UnreportedBreakScenarioTest extends Scenario {
         () -> getHistory(source).isCurrentGenerationBroken(),
         TIMEOUT);
 
-    assertThat(getHistory(source).findCurrentBreak().orElseThrow().lastClosedEpoch())
-        .as("last closed cut of the copy's break")
-        .isBetween(10L, closedEpoch);
+    assertThat(listBreaksOfNewestCut())
+        .as("breaks of the cut before the divergence")
+        .singleElement()
+        .matches(
+            loss -> Math.abs(loss.lastClosedEpoch() - closedEpoch) <= 5,
+            "is close to " + closedEpoch);
   }
 
   @Test
@@ -222,13 +218,14 @@ final class UnreportedBreakScenarioTest extends Scenario {
   }
 
   @Test
-  void promotionFlagsAnOldDiskBeforeTheReportOfItsBreak() throws IOException {
+  void promotionHasTheAlertOfAnOldDiskBeforeTheReportOfItsBreak() throws IOException {
     startSystem(1);
     rollBackSource(region, source, oldDisk);
     region.nodes.forEach(SimulatedNode::startIfStopped);
     simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(promoteAndListBreaks()).hasSize(1);
+    assertThat(promoteAndListBreaks()).isEmpty();
+    assertThat(getFlagsOfWaits().listUnacknowledgedAlerts()).isNotEmpty();
     assertThat(getHistory(source).breaks()).isEmpty();
   }
 
@@ -282,8 +279,7 @@ final class UnreportedBreakScenarioTest extends Scenario {
   private List<HistoryBreak> promoteAndListBreaks() {
     operator.promoteTimeline();
     long finalEpoch = awaitPromotion().finalWatermark().epoch();
-    ExpectedBackup expected = system.checker.expected;
-    return CutFlags.create(expected.getTopology(), expected.getRetention()).listBreaks(finalEpoch);
+    return getFlagsOfWaits().listBreaks(finalEpoch);
   }
 
   private List<HistoryBreak> listBreaksOfNewestCut() {

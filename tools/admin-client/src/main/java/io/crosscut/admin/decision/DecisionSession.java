@@ -236,11 +236,7 @@ public final class DecisionSession {
             request.seal() != null,
             /* dropsLostCuts= */ nodes.droppedCuts().getLast() > watermark.epoch());
     return awaitStoredCut(watermark.epoch(), request.timeout())
-        .thenCompose(
-            _ ->
-                commitOperation(
-                    new CommitPromotion(promotion, nodes.listUnreportedBreaks()),
-                    request.timeout()));
+        .thenCompose(_ -> commitOperation(new CommitPromotion(promotion), request.timeout()));
   }
 
   private CompletableFuture<CatalogView> commitOperation(LogOperation operation) {

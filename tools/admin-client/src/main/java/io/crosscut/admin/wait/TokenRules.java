@@ -113,10 +113,6 @@ final class TokenRules {
       return Optional.of(
           createPendingResult("no reachable standby has an intact copy of cut " + savedEpoch));
     }
-    if (history.flags().isFlagPending(savedEpoch)) {
-      return Optional.of(
-          createPendingResult("an unresolved claim of lost writes may flag cut " + savedEpoch));
-    }
     if (history.hasExpired(savedEpoch)) {
       return Optional.of(
           createResult(

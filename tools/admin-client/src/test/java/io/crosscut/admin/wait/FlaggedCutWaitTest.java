@@ -16,7 +16,7 @@ import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
-import io.crosscut.protocol.topology.TopologyChange.ReportCopy;
+import io.crosscut.protocol.topology.TopologyChange.FlagCuts;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import java.util.List;
 import java.util.UUID;
@@ -39,7 +39,7 @@ final class FlaggedCutWaitTest {
                             1))),
                 1,
                 1)
-            .applyChange(new ReportCopy("db", 1, 5, "a clone has accepted writes", 0), 1, 10);
+            .applyChange(new FlagCuts("db", 1, 5, "a clone has accepted writes"), 1, 10);
     SavedHistory history =
         new SavedHistory(
             new Watermark(1, IntervalSet.ofRange(1, 20), null),

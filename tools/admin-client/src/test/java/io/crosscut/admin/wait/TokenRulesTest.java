@@ -17,6 +17,7 @@ import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
@@ -37,8 +38,7 @@ class TokenRulesTest {
   private Watermark watermark = Watermark.NONE;
   private Retention retention = Retention.NONE;
   private LostCuts lost = LostCuts.NONE;
-  private List<HistoryBreak> overdueBreaks = List.of();
-  private List<HistoryBreak> pendingBreaks = List.of();
+  private List<LossAlert> alerts = List.of();
   private long proofEpochOffset;
   private boolean isComplete = true;
   private Verdict verdict = Verdict.MATCHES;
@@ -90,7 +90,8 @@ class TokenRulesTest {
     assertThat(listStates(1, 11)).containsExactly(State.PENDING);
 
     lost = LostCuts.NONE;
-    overdueBreaks = List.of(HistoryBreak.createFromCopy("db", 1, 4, "claim"));
+    raiseAlert(4);
+    markUntracked(5);
     assertThat(listStates(1, 11)).containsExactly(State.UNPROVEN);
   }
 
@@ -266,17 +267,14 @@ class TokenRulesTest {
   }
 
   @Test
-  void uncommittedBreakDelaysTheWaitAndThenFlagsIt() {
+  void alertDelaysAWaitOnlyAfterAnUntrackedWrite() {
     addTimeline(1, List.of(1L), List.of());
     saveCuts(1, 1, 10);
-    pendingBreaks = List.of(HistoryBreak.createFromCopy("db", 1, 10, "claim"));
-    assertThat(listStates(1, 5)).as("the break follows the cut").containsOnly(State.SAVED);
+    raiseAlert(4);
+    markUntracked(4);
+    assertThat(listStates(1, 5)).as("the alert follows the write").containsOnly(State.SAVED);
 
-    pendingBreaks = List.of(HistoryBreak.createFromCopy("db", 1, 4, "claim"));
-    assertThat(listStates(1, 5)).containsOnly(State.PENDING);
-    assertThat(evaluateToken(1, 5).detail()).contains("an unresolved claim");
-
-    overdueBreaks = pendingBreaks;
+    markUntracked(5);
     assertThat(evaluateToken(1, 5))
         .returns(State.PENDING, WaitResult::state)
         .returns(true, WaitResult::flagged);
@@ -284,12 +282,13 @@ class TokenRulesTest {
   }
 
   @Test
-  void uncommittedBreakDelaysTheVerdictOfAFinalCut() {
+  void alertRefusesAFinalCutOnlyAfterAnUntrackedWrite() {
     addTimeline(1, List.of(1L), List.of());
     saveCuts(2, 1, 10);
-    pendingBreaks = List.of(HistoryBreak.createFromCopy("db", 1, 4, "claim"));
-    assertThat(listStates(1, 5)).containsOnly(State.PENDING);
-    overdueBreaks = pendingBreaks;
+    raiseAlert(4);
+    markUntracked(4);
+    assertThat(listStates(1, 5)).containsOnly(State.SAVED);
+    markUntracked(5);
     assertThat(listStates(1, 5)).containsOnly(State.UNPROVEN);
   }
 
@@ -301,6 +300,21 @@ class TokenRulesTest {
     verdict = Verdict.ABSENT;
 
     assertThat(listStates(1, 9, 10)).containsExactly(State.HISTORY_BREAK, State.PENDING);
+  }
+
+  private void raiseAlert(long lastIntactEpoch) {
+    alerts = List.of(new LossAlert(1, "db", lastIntactEpoch, 10, "a clone", List.of()));
+  }
+
+  private void markUntracked(long epoch) {
+    watermark =
+        new Watermark(
+            watermark.timeline(),
+            watermark.savedEpochs(),
+            null,
+            watermark.topologyVersion(),
+            0,
+            IntervalSet.ofRange(epoch, epoch));
   }
 
   private void addTimeline(int timeline, List<Long> generationEpochs, List<HistoryBreak> breaks) {
@@ -351,9 +365,7 @@ class TokenRulesTest {
             topology,
             retention,
             lost,
-            CutFlags.create(topology, retention)
-                .addOverdueBreaks(overdueBreaks)
-                .addPendingBreaks(pendingBreaks));
+            CutFlags.create(topology, retention).addAlerts(topology, retention, watermark, alerts));
     Verdict cutVerdict =
         proof.epoch() > history.findNewestEpoch(timeline) ? unsavedEpochVerdict : verdict;
     TokenRules rules =

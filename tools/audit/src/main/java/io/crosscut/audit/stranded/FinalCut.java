@@ -155,7 +155,7 @@ public record FinalCut(
     List<HistoryBreak> ownBreaks =
         breaks.stream().filter(loss -> loss.source().equals(source)).toList();
     return (excludesSource(source) ? coverage.confirmStart() : coverage)
-        .addFindings(problems, CutCaveats.create(ownBreaks, false).listWarnings(epoch));
+        .addFindings(problems, CutCaveats.create(ownBreaks, List.of(), false).listWarnings(epoch));
   }
 
   private List<HistoryBreak> listLaterBreaks(int timeline, String source) {

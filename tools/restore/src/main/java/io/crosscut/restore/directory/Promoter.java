@@ -1,6 +1,7 @@
 package io.crosscut.restore.directory;
 
 import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.FlaggedCutPolicy;
 import io.crosscut.admin.decision.CatalogUnavailableException;
@@ -21,6 +22,7 @@ import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +53,7 @@ public record Promoter(
    * @param promoted false if the directory at {@code location} was promoted instead
    * @param sealed whether the cut has every write that the old primary acknowledged and has kept
    * @param flagged whether the cut may not be causally closed, because of {@code breaks}
+   * @param alerts the reported losses whose writes the cut may lack
    */
   public record Result(
       long epoch,
@@ -60,6 +63,7 @@ public record Promoter(
       boolean sealed,
       boolean flagged,
       List<HistoryBreak> breaks,
+      List<LossAlert> alerts,
       double durationS,
       @Nullable String config) {}
 
@@ -103,8 +107,9 @@ public record Promoter(
             planned && committed == null
                 ? promoteSealedSources(catalog, decisions, directory, request)
                 : commitPromotion(decisions, request);
-        List<HistoryBreak> breaks =
-            catalog.readRestorableCuts().flags().listBreaks(promotion.finalWatermark().epoch());
+        CutCaveats caveats =
+            catalog.readRestorableCuts().getCaveats(promotion.finalWatermark().epoch());
+        List<HistoryBreak> breaks = caveats.breaks();
         // A snapshot of the disk has the same id, so only a finished directory may have moved.
         boolean promoted =
             promotion.ownerId().equals(request.ownerId())
@@ -131,6 +136,7 @@ public record Promoter(
             promotion.sealed(),
             !breaks.isEmpty(),
             breaks,
+            caveats.alerts(),
             Duration.ofNanos(System.nanoTime() - startedAtNanos).toMillis() / 1000.0,
             configFile);
       }

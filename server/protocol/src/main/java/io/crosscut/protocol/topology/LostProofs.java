@@ -1,0 +1,79 @@
+package io.crosscut.protocol.topology;
+
+import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.Proof;
+import io.crosscut.platform.codec.Hashes;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Lists of lost writes. A proof names all writes of its run of the service up to its position, so a
+ * list needs only the greatest proof of each run.
+ */
+public final class LostProofs {
+  /** Bounds a list at about 2 KiB. An evicted proof counts as a further loss. */
+  static final int MAX_PROOF_COUNT = 64;
+
+  private LostProofs() {}
+
+  /**
+   * Returns the proof of a log that ends at {@code tail}.
+   *
+   * @param forkEpoch a cut up to which the log had the backup's history
+   * @param savedEpoch a cut up to which none depends on the log's unreported writes
+   */
+  public static Proof createTailProof(Marker tail, long forkEpoch, long savedEpoch) {
+    Position position = tail.positions().getFirst();
+    LogPosition logPosition =
+        position.bytes().length == LogPosition.BYTES
+            ? LogPosition.decode(position)
+            : new LogPosition(0, Hashes.computeHash(position.bytes(), 0, position.bytes().length));
+    return new Proof(logPosition.offset(), logPosition.fingerprint(), forkEpoch + 1, savedEpoch, 0);
+  }
+
+  /** Returns {@code listed} with the further writes of {@code added}. Evicts the oldest proofs. */
+  public static List<Proof> mergeProofs(List<Proof> listed, List<Proof> added) {
+    List<Proof> merged = new ArrayList<>(listed);
+    for (Proof proof : added) {
+      if (!containsWrites(merged, proof)) {
+        long savedEpoch =
+            merged.stream()
+                .filter(earlier -> includesWrites(proof, earlier))
+                .mapToLong(Proof::savedEpoch)
+                .reduce(proof.savedEpoch(), Math::min);
+        merged.removeIf(earlier -> includesWrites(proof, earlier));
+        merged.add(new Proof(proof.position(), proof.fingerprint(), proof.epoch(), savedEpoch, 0));
+      }
+    }
+    return List.copyOf(merged.subList(Math.max(0, merged.size() - MAX_PROOF_COUNT), merged.size()));
+  }
+
+  /** Returns whether {@code listed} has {@code proof}, or a later proof of the same run. */
+  public static boolean containsWrites(List<Proof> listed, Proof proof) {
+    return listed.stream().anyMatch(known -> includesWrites(known, proof));
+  }
+
+  /**
+   * Acts like {@link #containsWrites(List, Proof)} for proofs that were listed up to {@code
+   * lastEpoch}. A snapshot with memory continues its run, so a later proof names other writes,
+   * unless it has a listed position and fingerprint.
+   */
+  static boolean containsWrites(List<Proof> listed, long lastEpoch, Proof proof) {
+    return proof.epoch() <= lastEpoch
+        ? containsWrites(listed, proof)
+        : listed.stream().anyMatch(known -> hasSameWrites(known, proof));
+  }
+
+  private static boolean hasSameWrites(Proof first, Proof second) {
+    return first.position() == second.position() && first.fingerprint() == second.fingerprint();
+  }
+
+  /** The upper half of a fingerprint identifies the run of the service. */
+  private static boolean includesWrites(Proof later, Proof earlier) {
+    return hasSameWrites(later, earlier)
+        || (later.position() > earlier.position()
+            && later.fingerprint() >>> Integer.SIZE == earlier.fingerprint() >>> Integer.SIZE);
+  }
+}
