@@ -21,3 +21,10 @@ A copy that lowers the limit from 40 to 38 MB after the uploads, so that all thr
 **An independent test of the fix** read the copy, and ran it. It only lowers the limit before the damage, still requires three full standbys, and has the same check, so it is as strict.
 
 **Open.** `repairOfDamageStaysWithinTheDiskLimit` and `cutIsNotLostWhileEachDeltaHasAnIntactCopy` of `DiskCapacityScenarioTest` are expected failures. The second delays the repair by dropping its replies.
+
+**2027-01-09: losses are intersected by delta.** A node that lacks cuts also reports its intact deltas, and how far its own state reaches. `CombinedCopies` follows the rule of a restore: one node's state at or above
+the floor, and then each delta from any node. `cutIsNotLostWhileEachDeltaHasAnIntactCopy` passes. Expiry still waits for one node to have a cut whole. If every node has damage in the same delta or in its base,
+the cuts still count as lost until a repair.
+
+**The excess stays open.** The test leaves 15 kB below the limit and damages a frame of 30 kB. The log only appends, so the repair must exceed the limit or not happen. Rewriting the entry in place can tear its neighbours
+in the same block, and punching a hole needs a stored count of the freed bytes. Neither was built.

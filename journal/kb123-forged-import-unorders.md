@@ -40,3 +40,5 @@ write unordered, or make its writes depend on every source whenever a stranger s
 The new one needs the whole cluster upgraded first: on dffd5f36, another scope's message landed in a cut without its row, 4 of 8 waits for the process's token ended with a false `HISTORY_BREAK`, and a forged import of the process stayed.
 That is now in the upgrade steps. The changes of `EpochAuthenticationTest` and the three replacements in `CausalContextTest` are as strict as before. `tokenOfFirstReleaseOrdersWritesButProvesNone` was weaker:
 it had been the check that a scope's import reaches the process, which `ScopeImportTokenTest` now makes.
+
+**Fixed on 2027-01-09.** Imports are now [verified at a limit](verify-imports-at-a-limit.md), and an importer resolves or refuses a token that has omitted some.

@@ -20,3 +20,5 @@ A token whose imports do not fit beside its proofs is incomplete. Both have a te
 Seven greater forged imports still displace an authentic one (`tokenOfAnotherScopeCarriesAnImportBelowSevenForgedOnes`, an expected failure), and an importer of dffd5f36 ignores the
 imports. A client cannot tell a forged import from an authentic one. So a token of bounded size must drop some import, or carry a greater one as its timestamp, which lets a forged cookie fail other
 work again. The importing scope's own token is always right.
+
+**Since 2027-01-09** forged imports displace none, because they are [verified at a limit](verify-imports-at-a-limit.md).

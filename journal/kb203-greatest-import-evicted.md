@@ -16,3 +16,5 @@ A process that had made a request did not show it in one run; its periodic check
 **What remains.** An import between 7 greater forged ones and 1,016 lesser ones orders only its own scope.
 
 `ScopeImportTokenTest.importOrdersOtherScopesDespiteSevenForgedOnesInAFullContext` is its expected failure.
+
+**Fixed on 2027-01-09.** Imports are now [verified at a limit](verify-imports-at-a-limit.md), or the new one is refused. `ImportLimitTest` shows both on stand-ins.

@@ -12,3 +12,6 @@ The newest cut had the message without its object, unflagged.
 **Cost.** Up to 1,024 more proofs in memory and in each check. A proof is still dropped if 1,024 further connections are imported before the next write or check.
 
 **Open.** `CausalContextTest.fullContextKeepsEveryImportUntilItsNextWrite` is an expected failure. Keeping every proof needs unbounded memory, or an import that blocks or fails.
+
+**Fixed on 2027-01-09** by rule 22: the bound stays, and a [dropped proof](verify-imports-at-a-limit.md#dropped-proofs) makes the next write untracked.
+`fullContextKeepsEveryImportUntilItsNextWriteOrReportsTheDrop` replaces the expected failure, which demanded unbounded memory.

@@ -16,3 +16,5 @@ command without the grace period; that mix was not tested.
 **Open.** An upgraded leader's `promote` or `recover` raises the retention version, which a member of protocol 3 takes for a lost log once it leads ([KB258](kb258-upgrade-ended-grace-period.md)).
 The leader does not know the release of an absent member. Without that version, a promotion would not survive the loss of the logs, so no fix was built.
 `CatalogUpgradeTest.promotionBesideAMemberOfProtocol3KeepsTheRetentionVersion` is the expected failure. It shows the raised version, and does not run the earlier release.
+
+**Closed on 2027-01-09.** Nodes refuse every protocol below 5, so no such member joins an upgraded leader. `memberOfProtocol3TakesNoPartInTheCatalogLog` replaces the expected failure.

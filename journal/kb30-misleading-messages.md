@@ -11,3 +11,6 @@
 
 **Open.** A standby that restarts during a compaction can be `full` until that ends (an expected failure in `TightDiskScenarioTest`). The restorable span counts skipped epochs
 that have markers, and a reseed during a move can have the cause `damaged_data`.
+
+**2027-01-09: the false `full` is fixed.** `DiskBudget` knew only in memory which input each new base had. It now derives that at its start from the bases whose input is still stored, and
+`storesNewDataAfterARestartBesideTheDeltasOfALargerBase` passes. The other two stay open. The span needs the times of two epoch records, which status does not read, and the cause needs each blob's position in the connector API.

@@ -15,3 +15,16 @@ the decision's time in the protocol, or a scan that holds back new prepares; nei
 
 **Tests.** `WaitingScanTest.scanOfTheDecisionShardReturnsNoTransferWithoutAnEarlierWrite` fails without the fix.
 `scanOfAnotherShardReturnsNoTransferWithoutAnEarlierWrite` is an expected failure.
+
+**Fixed on 2027-01-09.** The commit of a prepare carries the transfer's *lock timestamp*, which is the driver's timestamp between the last prepare and the decision. A scan adds the rows only if
+that is at most the timestamp of its snapshot's last record.
+
+| Option | Verdict |
+|---|---|
+| The clock in the decision's reply | It is only an upper bound, so a write that depends on the transfer can have a lower timestamp, which brings back KB288 |
+| The decision record's own timestamp | Exact, but a repeated decision must return it, which changes the stored decisions and session results |
+| **The lock timestamp** | Chosen. All that the transfer depends on precedes it, and all that depends on the transfer follows it |
+
+A server that finishes a transfer for its driver does not know that timestamp, so the scan takes a new snapshot. That needs a driver that was silent for 3 s.
+A driver of release 2.0.0 sends none either, and its transfers are added as before, because a new snapshot for each could starve the scan.
+`scanOfAnotherShardReturnsNoTransferWithoutAnEarlierWrite` now passes for a driver and for a recovering server.
