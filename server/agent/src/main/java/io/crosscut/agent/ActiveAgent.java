@@ -103,21 +103,25 @@ final class ActiveAgent implements EpochFeed.Listener {
 
   AgentReport createReport(long roundTripNanos) {
     return new AgentReport(
-        getState(),
-        findRefusal()
-            .or(this::findDivergence)
-            .or(this::findSourceFailure)
-            .or(this::findDamage)
-            .or(() -> election.findWaitingReplacement().filter(_ -> access.isStalled()))
-            .orElse(""),
-        markerWriter.getMarkerEpoch(),
-        getSendingEpoch(),
-        feed.getUnopenedEpoch(),
-        roundTripNanos,
-        context.progress().sentBytes,
-        generations.findRunningGeneration().map(RunningGeneration::getSeedProgress).orElse(null),
-        sealRequestIds,
-        election.listRefusedCopies());
+            getState(),
+            findRefusal()
+                .or(this::findDivergence)
+                .or(this::findSourceFailure)
+                .or(this::findDamage)
+                .or(() -> election.findWaitingReplacement().filter(_ -> access.isStalled()))
+                .orElse(""),
+            markerWriter.getMarkerEpoch(),
+            getSendingEpoch(),
+            feed.getUnopenedEpoch(),
+            roundTripNanos,
+            context.progress().sentBytes,
+            generations
+                .findRunningGeneration()
+                .map(RunningGeneration::getSeedProgress)
+                .orElse(null),
+            sealRequestIds,
+            election.listRefusedCopies())
+        .withUntrackedWriteCount(context.progress().untrackedWriteCount);
   }
 
   @Override

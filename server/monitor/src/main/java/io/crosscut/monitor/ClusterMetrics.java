@@ -87,6 +87,10 @@ final class ClusterMetrics {
     }
     meters.addGauge(
         "crosscut_held_cuts", "Cuts exempt from expiry", restorable.heldEpochs().size());
+    meters.addGauge(
+        "crosscut_untracked_cuts",
+        "Restorable cuts that add a write whose dependencies cannot be checked",
+        status.untracked().cutCount());
   }
 
   private static void addMemberMetrics(Meters meters, ClusterStatus status) {
@@ -128,6 +132,11 @@ final class ClusterMetrics {
           "crosscut_source_backlog_seconds",
           "Duration of the ended epochs not yet sent",
           toSeconds(source.backlogMs()),
+          labels);
+      meters.addGauge(
+          "crosscut_source_untracked_writes",
+          "Writes since the last seeding that lack a dependency; 0 while the agent does not report",
+          status.untracked().writeCounts().getOrDefault(source.name(), 0L),
           labels);
       meters.addFlag(
           "crosscut_source_blocking",

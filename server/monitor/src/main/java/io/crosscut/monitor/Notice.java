@@ -8,6 +8,7 @@ import io.crosscut.admin.ClusterStatus.FailedProcess;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.admin.ClusterStatus.PromotionStatus;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
+import io.crosscut.admin.ClusterStatus.UntrackedStatus;
 import io.crosscut.admin.CutCaveats;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
@@ -134,6 +135,10 @@ record Notice(Severity severity, String label, String text) {
                   + "; once they are repeated or given up, run 'crosscut acknowledge'"));
     }
     notices.addAll(RetentionText.listNotices(status.retention()));
+    if (status.untracked().cutCount() > 0) {
+      notices.add(
+          new Notice(Severity.INFO, "Untracked", describeUntrackedWrites(status.untracked())));
+    }
     if (!status.seeding().isEmpty()) {
       notices.add(
           new Notice(
@@ -165,6 +170,17 @@ record Notice(Severity severity, String label, String text) {
                           + source.targetGroup())));
     }
     return notices;
+  }
+
+  private static String describeUntrackedWrites(UntrackedStatus untracked) {
+    return "writes whose dependencies cannot be checked are in %d of the restorable cuts, last in cut %d"
+            .formatted(untracked.cutCount(), untracked.newestEpoch())
+        + (untracked.writeCounts().isEmpty()
+            ? ""
+            : "; writes since the last seeding: "
+                + formatItems(
+                    List.copyOf(untracked.writeCounts().entrySet()),
+                    source -> source.getValue() + " in " + source.getKey()));
   }
 
   private static List<Notice> listProcessNotices(ClusterStatus status) {

@@ -7,6 +7,7 @@ import io.crosscut.admin.ClusterStatus.GroupStatus;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.admin.ClusterStatus.PromotionStatus;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
+import io.crosscut.admin.ClusterStatus.UntrackedStatus;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.message.NodeVersion;
 import java.io.IOException;
@@ -29,6 +30,18 @@ class StatusTextTest {
             "cuts 2000 to 5000, about 5.0 min; gaps 3000 to 3200; held 1500",
             "40.0 Mbit/s, 40% of 100.0 Mbit/s; backlog 0 ms",
             "25% of 1.0 GB");
+  }
+
+  @Test
+  void countsUntrackedWrites() throws IOException {
+    UntrackedStatus untracked = new UntrackedStatus(3, 4200L, Map.of("database-0", 17L));
+
+    assertThat(
+            StatusText.formatStatus(
+                SampleStatus.createReading(Map.of("untracked", untracked)), false))
+        .contains("in 3 of the restorable cuts, last in cut 4200", "17 in database-0");
+    assertThat(StatusText.formatStatus(SampleStatus.createReading(Map.of()), false))
+        .doesNotContain("Untracked");
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.crosscut.protocol.topology.LossAlert;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +51,25 @@ public record ClusterStatus(
     RestorableRange restorable,
     RetentionStatus retention,
     List<FailedProcess> failedProcesses,
-    List<LaggingFollower> laggingFollowers) {
-  /** The JSON of an earlier release lacks the last two fields. */
+    List<LaggingFollower> laggingFollowers,
+    UntrackedStatus untracked) {
+  /** The JSON of an earlier release lacks the last three fields. */
   public ClusterStatus {
     failedProcesses = Objects.requireNonNullElse(failedProcesses, List.of());
     laggingFollowers = Objects.requireNonNullElse(laggingFollowers, List.of());
+    untracked = Objects.requireNonNullElse(untracked, UntrackedStatus.NONE);
+  }
+
+  /**
+   * The writes whose dependencies the backup cannot check (rule 22).
+   *
+   * @param cutCount the restorable cuts that add such a write
+   * @param newestEpoch the newest cut that has added one, restorable or not; null if there is none
+   * @param writeCounts by source, those since its last seeding, if its agent reports any
+   */
+  public record UntrackedStatus(
+      long cutCount, @Nullable Long newestEpoch, Map<String, Long> writeCounts) {
+    public static final UntrackedStatus NONE = new UntrackedStatus(0, null, Map.of());
   }
 
   /** The service of the source {@code name}, or the spare of the agent {@code name}. */

@@ -16,6 +16,7 @@ import io.crosscut.admin.ClusterStatus.SeedingSource;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
 import io.crosscut.admin.ClusterStatus.State;
 import io.crosscut.admin.ClusterStatus.UnopenedEpoch;
+import io.crosscut.admin.ClusterStatus.UntrackedStatus;
 import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -129,7 +130,29 @@ final class StatusBuilder {
         summarizeRestorableCuts(),
         RetentionStatus.create(reading.getRetention().getPolicy(), config.getRetention()),
         failedProcesses,
-        nodeBuilder.listLaggingFollowers());
+        nodeBuilder.listLaggingFollowers(),
+        summarizeUntrackedWrites());
+  }
+
+  private UntrackedStatus summarizeUntrackedWrites() {
+    IntervalSet cuts =
+        reading.watermark().untrackedCuts().intersect(reading.watermark().savedEpochs());
+    Map<String, Long> writeCounts = new TreeMap<>();
+    sourcesByName.forEach(
+        (name, source) ->
+            source
+                .findAgentReport()
+                .map(AgentReport::untrackedWriteCount)
+                .filter(count -> count > 0)
+                .ifPresent(count -> writeCounts.put(name, count)));
+    return new UntrackedStatus(
+        reading
+            .getRetention()
+            .selectRestorable(reading.watermark().savedEpochs())
+            .intersect(cuts)
+            .countValues(),
+        cuts.isEmpty() ? null : cuts.getLast(),
+        writeCounts);
   }
 
   /** Rounds up to 0.1 ms, so that the result is still an upper bound. */

@@ -57,6 +57,7 @@ class StatusLogTest {
         null,
         null,
         List.of(),
-        List.of());
+        List.of(),
+        ClusterStatus.UntrackedStatus.NONE);
   }
 }
