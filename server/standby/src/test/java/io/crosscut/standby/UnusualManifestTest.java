@@ -9,9 +9,9 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Proof;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.protocol.frame.CommitIndex;
 import io.crosscut.protocol.frame.DeltaEncoder;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
@@ -40,6 +40,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A standby receives manifests that are large or inconsistent. */
@@ -74,7 +75,7 @@ final class UnusualManifestTest {
   /** The store keeps each manifest of a batch decoded until the batch ends. */
   @Test
   void batchOfManifestsWithManyStreamsFitsIntoTheHeap() {
-    Frame manifest = createManifest(LogPosition.START.toMarker(1, 65_000));
+    Frame manifest = createFrames(LogPosition.START.toMarker(1, 65_000)).getLast();
     List<Long> batchSizes = new ArrayList<>();
     BatchQueue<Long> queue =
         new BatchQueue<>(
@@ -94,24 +95,26 @@ final class UnusualManifestTest {
   }
 
   @Test
-  @KnownBug(ids = "KB61", failure = "verdicts on the first and the last commit.*UNKNOWN, MATCHES")
   void provesEveryCommitOfALongEpoch() {
-    long commitCount = 70_000;
-    for (long position = 0; position <= commitCount; position++) {
-      encoder.acceptCommit(position, -position);
-    }
-    storeDelta(new LogPosition(commitCount, -commitCount).toMarker(1, 1));
+    long commitCount = 2L * CommitIndex.MAX_COMMIT_COUNT + 100;
+    List<Proof> proofs =
+        LongStream.rangeClosed(1, commitCount)
+            .mapToObj(position -> new Proof(2 * position, -position))
+            .toList();
+    encoder.acceptCommit(0, 0);
+    proofs.forEach(proof -> encoder.acceptCommit(proof.position(), proof.fingerprint()));
+    storeDelta(new LogPosition(2 * commitCount, -commitCount).toMarker(1, 1));
+
+    assertThat(checkProofs(proofs)).hasSameSizeAs(proofs).containsOnly(Verdict.MATCHES);
+    assertThat(checkProofs(List.of(new Proof(2, -2), new Proof(3, -1))))
+        .as("verdicts on another fingerprint, and on a position at which no commit ends")
+        .containsExactly(Verdict.ABSENT, Verdict.ABSENT);
+  }
+
+  private List<Verdict> checkProofs(List<Proof> proofs) {
     CompletableFuture<Answer> answer = new CompletableFuture<>();
-
-    createReadService()
-        .checkProofs(
-            new CheckProofs(
-                SEQUENCE, 1, List.of(new Proof(1, -1), new Proof(commitCount, -commitCount))),
-            answer::complete);
-
-    assertThat(((Verdicts) awaitAnswer(answer)).verdicts())
-        .as("verdicts on the first and the last commit")
-        .containsExactly(Verdict.MATCHES, Verdict.MATCHES);
+    createReadService().checkProofs(new CheckProofs(SEQUENCE, 1, proofs), answer::complete);
+    return ((Verdicts) awaitAnswer(answer)).verdicts();
   }
 
   /** The checksum is all that {@link Standby} verifies before it offers a peer's frame. */
@@ -166,13 +169,16 @@ final class UnusualManifestTest {
     }
   }
 
-  private Frame createManifest(Marker marker) {
+  /** The manifest is the last frame. */
+  private List<Frame> createFrames(Marker marker) {
     encoder.finishDelta(new MarkerEntry(1, marker, null, 0), DeltaManifest.Context.NONE, null);
-    return ((FrameTransfer) encoder.takeTransfers().getFirst()).frame();
+    return encoder.takeTransfers().stream()
+        .map(transfer -> ((FrameTransfer) transfer).frame())
+        .toList();
   }
 
   private void storeDelta(Marker marker) {
-    standby.writer.storeFrames(SEQUENCE, List.of(createManifest(marker)), () -> {});
+    standby.writer.storeFrames(SEQUENCE, createFrames(marker), () -> {});
     standby.simulation.runUntil(
         "the delta is stored",
         () -> standby.writer.getDurableState().getSequence(SEQUENCE).isStored(marker.epoch()),

@@ -12,8 +12,8 @@ import java.util.OptionalLong;
  * The states of a source that replies can have revealed during one delta. A wait compares the
  * proofs of a token with them.
  *
- * @param positions the previous marker, and then the end of each commit; of a delta with more than
- *     {@link #MAX_COMMIT_COUNT}, only the last ones
+ * @param positions the previous marker, and then the end of each commit. A delta with more than
+ *     {@link #MAX_COMMIT_COUNT} has several indexes, each of which starts where the last one ends
  * @param fingerprints for each of {@code positions}, the fingerprint that a marker there would have
  * @param runEndPositions the run table, from {@link SourceCursor#listRunEnds}; empty unless this is
  *     the delta of {@link DeltaManifest#findRunTableEpoch}
@@ -100,10 +100,11 @@ public record CommitIndex(
     private List<LogPosition> runEnds = List.of();
 
     public void addCommit(long position, long fingerprint) {
-      if (commits.size() == MAX_COMMIT_COUNT) {
-        commits.removeFirst();
-      }
       commits.addLast(new LogPosition(position, fingerprint));
+    }
+
+    boolean isFull() {
+      return commits.size() >= MAX_COMMIT_COUNT;
     }
 
     /** Makes {@code ends} the run table of the current delta. */
@@ -111,7 +112,7 @@ public record CommitIndex(
       runEnds = ends;
     }
 
-    /** Ends a delta. Its last commit is the first of the next index. */
+    /** Ends an index. Its last commit is the first of the next index. */
     public CommitIndex finishIndex() {
       CommitIndex index =
           new CommitIndex(

@@ -9,6 +9,7 @@ import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.frame.Transfer.BlobTransfer;
 import io.crosscut.protocol.frame.Transfer.FrameTransfer;
@@ -31,6 +32,7 @@ public final class DeltaEncoder implements RecordSink {
   private final List<BlobExtent> blobs = new ArrayList<>();
   private final Consumer<BlobObject> blobConsumer = this::addBlob;
   private final CommitIndex.Builder commits = new CommitIndex.Builder();
+  private final List<Long> commitFrameEnds = new ArrayList<>();
   private final DependencySet dependencies = new DependencySet();
   private long epoch;
   private long previousChain;
@@ -126,7 +128,7 @@ public final class DeltaEncoder implements RecordSink {
 
   @Override
   public void acceptCommit(long position, long fingerprint) {
-    commits.addCommit(position, fingerprint);
+    addCommit(position, fingerprint);
     for (; committedTransferCount < transfers.size(); committedTransferCount++) {
       if (transfers.get(committedTransferCount) instanceof BlobTransfer blob) {
         transfers.set(
@@ -151,10 +153,10 @@ public final class DeltaEncoder implements RecordSink {
     untrackedCount += history.hasUntrackedWrites() ? 1 : 0;
     for (LogPosition commit : history.commits()) {
       if (commit.offset() < start.offset()) {
-        commits.addCommit(commit.offset(), commit.fingerprint());
+        addCommit(commit.offset(), commit.fingerprint());
       }
     }
-    commits.addCommit(start.offset(), start.fingerprint());
+    addCommit(start.offset(), start.fingerprint());
     history.dependencies().forEach(dependencies::addDependency);
   }
 
@@ -210,7 +212,8 @@ public final class DeltaEncoder implements RecordSink {
             sequence.isBase()
                 ? null
                 : new DeltaManifest.UntrackedWrites(deltaCount, finishedUntrackedCount),
-            runTableEpoch);
+            runTableEpoch,
+            commitFrameEnds.stream().mapToLong(Long::longValue).toArray());
     transfers.add(
         new FrameTransfer(
             epoch,
@@ -225,6 +228,7 @@ public final class DeltaEncoder implements RecordSink {
     untrackedCount = 0;
     lastFingerprint = LogPosition.fromMarker(entry.marker()).fingerprint();
     blobs.clear();
+    commitFrameEnds.clear();
   }
 
   /** Removes and returns the output so far. */
@@ -233,6 +237,21 @@ public final class DeltaEncoder implements RecordSink {
     transfers.clear();
     committedTransferCount = 0;
     return taken;
+  }
+
+  /** An epoch lasts as long as an outage of the agent, so its commits can exceed one frame. */
+  private void addCommit(long position, long fingerprint) {
+    if (commits.isFull()) {
+      CommitIndex index = commits.finishIndex();
+      byte[] content = BinaryCodec.encode(index, CommitIndex.class);
+      FrameSetId set = FrameSetId.forCommits(epoch, session);
+      transfers.add(
+          new FrameTransfer(
+              epoch,
+              Frames.encode(sequence, set, commitFrameEnds.size(), content, content.length)));
+      commitFrameEnds.add(index.positions()[index.positions().length - 1]);
+    }
+    commits.addCommit(position, fingerprint);
   }
 
   private void addBlob(BlobObject object) {

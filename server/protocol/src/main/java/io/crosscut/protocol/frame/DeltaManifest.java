@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param untrackedWrites null in a part of a base, and in a delta of a release up to 2.0.0
  * @param runTableEpoch the delta of this generation whose {@link CommitIndex} has all runs up to
  *     this delta's marker; 0 where {@code untrackedWrites} is null
+ * @param commitFrameEnds the last position in each frame of {@link #getCommitSet}
  */
 public record DeltaManifest(
     MarkerEntry markerEntry,
@@ -35,7 +36,8 @@ public record DeltaManifest(
     Context context,
     @Nullable BaseEnd baseEnd,
     @Nullable UntrackedWrites untrackedWrites,
-    long runTableEpoch) {
+    long runTableEpoch,
+    long[] commitFrameEnds) {
   public DeltaManifest {
     if (recordFrameCount < 0) {
       throw new IllegalArgumentException("recordFrameCount " + recordFrameCount + " is negative");
@@ -64,7 +66,8 @@ public record DeltaManifest(
         context,
         baseEnd,
         null,
-        0);
+        0,
+        new long[0]);
   }
 
   /**
@@ -177,13 +180,19 @@ public record DeltaManifest(
     return FrameSetId.forRecords(getEpoch(), session);
   }
 
+  public FrameSetId getCommitSet() {
+    return FrameSetId.forCommits(getEpoch(), session);
+  }
+
   /**
-   * Returns the frame count of each non-empty set of the delta: blobs, records, then the manifest.
+   * Returns the frame count of each non-empty set of the delta: blobs, records, commits, then the
+   * manifest.
    */
   public Map<FrameSetId, Integer> listFrameCounts() {
     Map<FrameSetId, Integer> counts = new LinkedHashMap<>();
     blobs.forEach(blob -> counts.put(blob.getFrameSet(), blob.getChunkCount()));
     counts.put(getRecordSet(), recordFrameCount);
+    counts.put(getCommitSet(), commitFrameEnds.length);
     counts.put(getManifestSet(), 1);
     counts.values().removeIf(count -> count == 0);
     return counts;

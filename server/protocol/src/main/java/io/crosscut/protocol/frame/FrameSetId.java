@@ -19,7 +19,9 @@ public record FrameSetId(Kind kind, long high, long low) {
     /** Whole records in the format of {@link RecordBatch}. */
     RECORDS,
     /** Consecutive chunks of a blob. */
-    BLOB
+    BLOB,
+    /** One {@link CommitIndex} each, of the commits that precede those in the manifest's index. */
+    COMMITS
   }
 
   public static FrameSetId forManifest(long epoch, long session) {
@@ -28,6 +30,10 @@ public record FrameSetId(Kind kind, long high, long low) {
 
   public static FrameSetId forRecords(long epoch, long session) {
     return new FrameSetId(Kind.RECORDS, epoch, session);
+  }
+
+  public static FrameSetId forCommits(long epoch, long session) {
+    return new FrameSetId(Kind.COMMITS, epoch, session);
   }
 
   public static FrameSetId forBlob(UUID blobId) {

@@ -146,7 +146,9 @@ public final class ProofChecker {
       }
     }
     lastReadEpoch = highEpoch;
-    return highEpoch == cutMarker.epoch() ? cutIndex : reader.readCommitIndex(sequence, highEpoch);
+    return highEpoch < firstEpoch
+        ? CommitIndex.NONE
+        : reader.readCommitIndex(sequence, highEpoch, position);
   }
 
   private boolean hasReached(long epoch, long position) throws IOException {

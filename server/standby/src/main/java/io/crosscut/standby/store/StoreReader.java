@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.crosscut.connector.source.Dependencies;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.UnsupportedFormatException;
 import io.crosscut.platform.storage.LogReader;
@@ -26,6 +27,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -110,6 +112,23 @@ public final class StoreReader implements Closeable {
     return index;
   }
 
+  /** Returns the index of delta {@code epoch} that has {@code position}, if any of them does. */
+  public CommitIndex readCommitIndex(SequenceId sequence, long epoch, long position)
+      throws IOException {
+    CommitIndex lastIndex = readCommitIndex(sequence, epoch);
+    if (lastIndex.covers(position)) {
+      return lastIndex;
+    }
+    DeltaManifest manifest = readDelta(sequence, epoch).manifest();
+    int found = Arrays.binarySearch(manifest.commitFrameEnds(), position);
+    int frameIndex = found < 0 ? -found - 1 : found;
+    return frameIndex == manifest.commitFrameEnds().length
+        ? lastIndex
+        : BinaryCodec.decode(
+            Frames.decode(readFrame(sequence, epoch, manifest.getCommitSet(), frameIndex)),
+            CommitIndex.class);
+  }
+
   public Marker readMarker(SequenceId sequence, long epoch) throws IOException {
     DeltaSummary cached = largeDeltas.get(new DeltaKey(sequence, epoch));
     if (cached != null) {
@@ -137,13 +156,7 @@ public final class StoreReader implements Closeable {
   }
 
   private Frame readManifestFrame(SequenceId sequence, long epoch) throws IOException {
-    DeltaEntry entry = readDeltaEntry(sequence, epoch);
-    for (SetPositions set : entry.sets()) {
-      if (set.set().equals(entry.delta().manifest().getManifestSet())) {
-        return readFrame(sequence, set, 0);
-      }
-    }
-    throw new CorruptDataException(sequence.describeDelta(epoch) + " has no manifest frame");
+    return readFrame(sequence, epoch, readDelta(sequence, epoch).manifest().getManifestSet(), 0);
   }
 
   /** Passes the frames that {@code query} names to {@code visitor}. */
@@ -264,7 +277,8 @@ public final class StoreReader implements Closeable {
         if (entry instanceof FrameEntry(Frame frame)
             && frame.sequence().equals(sequence)
             && (frame.set().kind() == FrameSetId.Kind.BLOB
-                || frame.set().equals(FrameSetId.forRecords(epoch, frame.set().low())))) {
+                || (frame.set().kind() != FrameSetId.Kind.MANIFEST
+                    && frame.set().getEpoch() == epoch))) {
           addLocation(frames, frame, position);
         }
         position = stored.endPosition();
@@ -305,6 +319,16 @@ public final class StoreReader implements Closeable {
     }
     throw new CorruptDataException(
         "the index of " + sequence + " has a wrong position for epoch " + epoch);
+  }
+
+  private Frame readFrame(SequenceId sequence, long epoch, FrameSetId id, int index)
+      throws IOException {
+    for (SetPositions set : readDeltaEntry(sequence, epoch).sets()) {
+      if (set.set().equals(id)) {
+        return readFrame(sequence, set, index);
+      }
+    }
+    throw new CorruptDataException(sequence.describeDelta(epoch) + " has no frame of " + id);
   }
 
   private Frame readFrame(SequenceId sequence, SetPositions set, int index) throws IOException {
