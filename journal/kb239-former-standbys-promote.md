@@ -17,5 +17,7 @@ backup get no topology, and so save no cut. Status says to erase the former stan
 
 **Cost.** After the loss of all three catalog standbys, the backup resumes only once an operator has created the file. Production is unaffected.
 
-**Open.** A coordinator with an empty directory or an earlier release admits any standbys, and nothing checks that the former ones were erased. Closing both needs a register in a third region, without which no failover
-would succeed. `PromotionSafetyTest.formerStandbysOfATimelineDoNotPromoteIt` now replaces the coordinators' directories too, and is expected to fail.
+**Second fix.** A coordinator with an empty directory admitted any standbys. It now [asks the agents](unpreventable-cases.md#kb239-former-standbys-promote).
+
+**Open.** Nothing checks that the former standbys were erased, and nothing knows of them if the agents' directories are replaced too. `PromotionSafetyTest.formerStandbysOfATimelineDoNotPromoteIt`
+does that, and is expected to fail.

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,10 @@ final class BackupBinding {
   private final Set<Long> loggedBackupIds = new HashSet<>();
   private boolean isRefusing;
   private boolean isPersistent = true;
+
+  /** This coordinator has found that the timeline has no former backup, or that it is abandoned. */
+  private boolean mayStartBackup;
+
   private long backupId;
 
   BackupBinding(Disk disk, Path dataDirectory, int timeline) throws IOException {
@@ -48,8 +53,24 @@ final class BackupBinding {
   /**
    * Returns whether the sender of {@code beacon} may get the topology, and stores its backup id if
    * so.
+   *
+   * @param hasEarlierEpochs whether an agent had epochs of this timeline when it subscribed; empty
+   *     while no agent has stored the topology
    */
-  boolean tryAdmitStandby(StandbyBeacon beacon) {
+  boolean tryAdmitStandby(StandbyBeacon beacon, Supplier<Optional<Boolean>> hasEarlierEpochs) {
+    if (backupId == 0 && beacon.topologyTimeline() == 0 && !mayStartBackup) {
+      // This directory may have been replaced with the standbys, so only the agents can tell.
+      Optional<Boolean> hasFormerBackup = hasEarlierEpochs.get();
+      if (hasFormerBackup.isEmpty()) {
+        return false;
+      }
+      if (hasFormerBackup.get() && !disk.exists(getConfirmationFile())) {
+        recordRefusal(beacon);
+        return false;
+      }
+      mayStartBackup = true;
+      isRefusing = false;
+    }
     if (beacon.backupId() == 0) {
       // An empty node is not bound yet, nor is one whose directory an earlier release has written.
       return backupId == 0 || beacon.topologyTimeline() > 0;
@@ -59,10 +80,7 @@ final class BackupBinding {
       if (backupId != 0
           && beacon.topologyTimeline() < timeline
           && !disk.exists(getConfirmationFile())) {
-        isRefusing = true;
-        if (loggedBackupIds.add(beacon.backupId())) {
-          LOGGER.warn("this coordinator {}", findObstacle().orElseThrow());
-        }
+        recordRefusal(beacon);
         return false;
       }
       storeBackupId(beacon.backupId());
@@ -86,6 +104,13 @@ final class BackupBinding {
         : Optional.of(
             "refuses the standbys, because timeline %d has a backup on others, which could be promoted without the later writes; name those in the [[standby]] tables, or erase their data and create the file %s"
                 .formatted(timeline, getConfirmationFile()));
+  }
+
+  private void recordRefusal(StandbyBeacon beacon) {
+    isRefusing = true;
+    if (loggedBackupIds.add(beacon.backupId())) {
+      LOGGER.warn("this coordinator {}", findObstacle().orElseThrow());
+    }
   }
 
   private Path getConfirmationFile() {

@@ -15,6 +15,7 @@ import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyVersion;
 import java.time.Duration;
@@ -23,9 +24,11 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The connections to the standbys, and what their beacons prove about their clocks. */
@@ -56,6 +59,7 @@ final class StandbyLinks {
 
   private final Clock clock;
   private final BackupBinding binding;
+  private final AgentSubscriptions agents;
   private final Map<String, Dialer> dialers = new TreeMap<>();
   private final Map<String, StandbyBeacon> beacons = new TreeMap<>();
   private final Map<String, Deque<ClockBound>> clockBounds = new TreeMap<>();
@@ -72,6 +76,7 @@ final class StandbyLinks {
       AgentSubscriptions agents,
       BackupBinding binding) {
     this.binding = binding;
+    this.agents = agents;
     clock = platform.clock();
     for (StandbyConfig standby : config.listStandbys(ClusterConfig.CATALOG_GROUP)) {
       Dialer dialer =
@@ -188,12 +193,26 @@ final class StandbyLinks {
   }
 
   private void updateTopology(String standby, StandbyBeacon beacon) {
-    if (binding.tryAdmitStandby(beacon)
+    if (binding.tryAdmitStandby(beacon, this::hasAgentWithEarlierEpochs)
         && publishedTopology
             .getVersion()
             .isNewerThan(new TopologyVersion(beacon.topologyTimeline(), beacon.topologyEpoch()))) {
       sendMessage(standby, new TopologyUpdate(publishedTopology));
     }
+  }
+
+  /** See {@link BackupBinding#tryAdmitStandby}. */
+  private Optional<Boolean> hasAgentWithEarlierEpochs() {
+    if (publishedTopology.equals(Topology.NONE)) {
+      return Optional.empty();
+    }
+    Set<String> agentNames =
+        publishedTopology.listCurrentSources().stream()
+            .map(SourceHistory::agent)
+            .collect(Collectors.toSet());
+    return Optional.of(
+        agents.listSubscriptions(agentNames).stream()
+            .anyMatch(subscription -> subscription.announcedEpoch() > 0));
   }
 
   private void handleMessage(String standby, Message message) {

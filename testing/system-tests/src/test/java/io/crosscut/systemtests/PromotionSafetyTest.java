@@ -129,7 +129,7 @@ class PromotionSafetyTest {
     assertFailure(promoteTo(warmDirectory), 2, "these standbys have only timeline 1");
   }
 
-  /** No coordinator knows the former backup, so none refuses the new standbys. */
+  /** No coordinator or agent knows the former backup, so none refuses the new standbys. */
   @Test
   @KnownBug(ids = "KB239", failure = "exit code of a promotion on the former standbys")
   void formerStandbysOfATimelineDoNotPromoteIt() throws Exception {
@@ -139,7 +139,9 @@ class PromotionSafetyTest {
     cluster.killNodes(cluster.listNodes());
     startProduction(
         clusterDirectory,
-        text -> text.replaceAll("(data_directory = .*(standby|coordinator)-\\d)", "$1-new"));
+        text ->
+            text.replaceAll(
+                "(data_directory = .*(standby-\\d|coordinator-\\d|agent-[\\w-]+))", "$1-new"));
     saveObject("on-the-new-standbys");
     cluster.killNodes(cluster.listNodes());
 

@@ -62,6 +62,24 @@ class ReplacedStandbysTest extends OperatorTestBase {
     writeAndSaveRow("on-old-standbys");
     cluster.killNodes(cluster.listNodes(Role.STANDBY));
     cluster.killNodes(cluster.listNodes(Role.COORDINATOR));
+
+    assertNewStandbysNeedAConfirmation();
+  }
+
+  @Test
+  void replacedCoordinatorsRefuseEmptyStandbys() throws Exception {
+    startCluster();
+    writeAndSaveRow("on-old-standbys");
+    cluster.killNodes(cluster.listNodes(Role.STANDBY));
+    cluster.killNodes(cluster.listNodes(Role.COORDINATOR));
+    for (LocalNode coordinator : cluster.listNodes(Role.COORDINATOR)) {
+      new SystemDisk().deleteRecursively(coordinator.dataDirectory());
+    }
+
+    assertNewStandbysNeedAConfirmation();
+  }
+
+  private void assertNewStandbysNeedAConfirmation() throws Exception {
     replaceStandbys();
     cluster.startNodes(cluster.listNodes(Role.STANDBY));
     cluster.startNodes(cluster.listNodes(Role.COORDINATOR));
