@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.platform.Disk;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.epoch.TopologyClient;
@@ -23,6 +24,8 @@ import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.Simulation;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -121,7 +124,7 @@ class ReplicatedTopologyTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void recoversTheTopologyAfterAllDisksAreLost(boolean fromStandbys) {
+  void recoversTheTopologyAfterAllDisksAreLost(boolean fromStandbys) throws IOException {
     Topology topology = commitChange(new RequestReseed(getSource("agent-0"), 1, true));
     assertAllNodesHave(topology);
     COORDINATORS.forEach(name -> simulation.getHost(name).wipeDisk());
@@ -130,6 +133,16 @@ class ReplicatedTopologyTest {
     } else {
       STANDBYS.forEach(name -> simulation.getHost(name).wipeDisk());
       cluster.standbys.replaceAll((_, _) -> new FakeStandby());
+      cluster.startStoppedNodes();
+      cluster.runUntilConverged();
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(cluster.standbys.values())
+          .as("empty standbys before an operator has abandoned the former backup")
+          .allMatch(standby -> standby.topology.equals(Topology.NONE));
+      String coordinator = COORDINATORS.getFirst();
+      Path directory = cluster.config.getCoordinator(coordinator).dataDirectory();
+      Disk disk = simulation.getHost(coordinator).getDisk().openDirectly();
+      disk.openForWriting(directory.resolve("abandon-" + "0".repeat(16))).close();
     }
     assertAllNodesHave(topology);
   }
