@@ -31,6 +31,7 @@
     <module>tools/audit</module>
     <module>tools/cli</module>
     <module>connectors/api</module>
+    <module>connectors/bundle</module>
     <module>connectors/external-client</module>
     <module>connectors/kafka</module>
     <module>connectors/kafka-client</module>

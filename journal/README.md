@@ -24,5 +24,5 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md), [coordinator-incarnations](coordinator-incarnations.md) |
 | Security | [mutual-tls](mutual-tls.md), [epoch-authentication](epoch-authentication.md), [fuzzing](fuzzing.md) |
 | Stand-ins | [commit path](standin-commit-path.md), [state store](standin-state-store.md), [transfers](standin-transfers.md), [sessions](standin-sessions.md), [resent-writes](resent-writes.md), [control-block-deletion](control-block-deletion.md), [live-service](live-service.md), [empty-source-disk](empty-source-disk.md) |
-| Checks | [checker](checker.md), [outside-check](outside-check.md), [fault-reproductions-standbys](fault-reproductions-standbys.md), [write-stall](write-stall.md), [separate-copies](separate-copies.md), [simulation](simulation.md), [simulation-groups](simulation-groups.md), [simulation-full-standbys](simulation-full-standbys.md), [user-check](user-check.md), [unseen-workloads](unseen-workloads.md), [fault-reproductions-sources](fault-reproductions-sources.md) |
+| Checks | [checker](checker.md), [flag-oracle](flag-oracle.md), [outside-check](outside-check.md), [fault-reproductions-standbys](fault-reproductions-standbys.md), [write-stall](write-stall.md), [separate-copies](separate-copies.md), [simulation](simulation.md), [simulation-groups](simulation-groups.md), [simulation-full-standbys](simulation-full-standbys.md), [user-check](user-check.md), [unseen-workloads](unseen-workloads.md), [fault-reproductions-sources](fault-reproductions-sources.md) |
 | Test tools | [load-generator](load-generator.md), [link-emulator](link-emulator.md), [benchmark-runner](benchmark-runner.md), [bench-on-hosts](bench-on-hosts.md), [bench-verdict](bench-verdict.md), [fault-emulation](fault-emulation.md), [jvm-options](jvm-options.md) |

@@ -45,15 +45,17 @@ extract_native_libraries() {
 }
 
 # Moves the jars that Maven has left in the output directories $2 of checkout $1 into $3/lib. The test
-# rig and the libraries that only it needs go to $3/lib/bench, which is not on the class path.
+# rig and the libraries that only it needs go to $3/lib/bench, which is not on the class path. The
+# connectors of unmodified servers and their drivers go to $3/lib/connectors.
 collect_jars() {
   local cli=$1/tools/cli/$2 bench=$1/testing/bench/$2 library_directory=$3/lib jar
   mv -- "$cli/lib" "$library_directory"
   cp -- "$cli/crosscut-cli.jar" "$library_directory"
   mv -- "$bench/lib" "$library_directory/bench"
   cp -- "$bench/crosscut-bench.jar" "$library_directory/bench"
+  mv -- "$1/connectors/bundle/$2/lib" "$library_directory/connectors"
   for jar in "$library_directory"/*.jar; do
-    rm -f -- "$library_directory/bench/${jar##*/}"
+    rm -f -- "$library_directory"/{bench,connectors}/"${jar##*/}"
   done
 }
 
@@ -61,8 +63,9 @@ collect_jars() {
 create_build() {
   local root=$1 build=$2 unused_build
   echo "crosscut: building, because this is the first run or the sources changed" >&2
-  rm -rf -- "$root"/{tools/cli,testing/bench}/target/lib "$build.partial"
-  (cd "$root" && run_maven --projects testing/bench --also-make -Pdistribution -Dmaven.test.skip=true package) || exit
+  rm -rf -- "$root"/{tools/cli,testing/bench,connectors/bundle}/target/lib "$build.partial"
+  (cd "$root" && run_maven --projects testing/bench,connectors/bundle --also-make -Pdistribution \
+    -Dmaven.test.skip=true package) || exit
   for unused_build in "$root"/target/builds/*/; do
     [[ ! -d $unused_build ]] || flock --nonblock "$unused_build" rm -rf -- "$unused_build" || true
   done
