@@ -18,4 +18,5 @@ The spool and a restore in progress are the same class. Each write has a fixed f
 - Crash recovery does not follow a timeline switch, so the copy uses archive recovery with `restore_command = 'false'`. `hot_standby = off` hides the states before the cut. These settings would harm later
   replicas of the copy, so they are in a file that `recovery_end_command` deletes.
 - Production's `postgresql.conf` can name its data directory and its WAL archive, and on Debian it is not in the base backup. Filtering it would need a complete list of dangerous settings, so the copy gets a new one.
-- Replaying `CREATE TABLESPACE` uses production's absolute path: it fails on another host, and writes into production's files on the same one. So that record ends the generation, and the next base has the tablespace under a relative link.
+- Replaying `CREATE TABLESPACE` uses production's absolute path: it fails on another host, and writes into production's files on the same one. So that record ends the generation, and the next base has the tablespace inside the data directory. The first version linked it relatively, but the server resolves such a link from the wrong directory when it sends a base backup of the copy.
+- Without the option `TABLESPACE_MAP`, `BASE_BACKUP` fails for a tablespace whose path exceeds 99 bytes. With it, recovery would link production's paths again, so the restore renames that file.

@@ -30,6 +30,11 @@ final class ResultSetProxy extends JdbcProxy<ResultSet> {
       case "getStatement" -> statement;
       case "insertRow", "updateRow", "deleteRow", "refreshRow" ->
           tracker.runCommand(SqlCommand.DATA, false, forward);
+      // The driver reads a large object later, in calls that the wrapper does not see.
+      case "getBlob", "getClob" -> {
+        tracker.recordOmission();
+        yield forward.run();
+      }
       case "next" -> {
         // FOR UPDATE and volatile functions can return rows that are newer than the first fetch.
         if (bufferedRowCount-- != 0 && !canFetchAtAnyRow) {

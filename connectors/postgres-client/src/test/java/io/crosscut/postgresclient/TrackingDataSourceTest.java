@@ -4,6 +4,7 @@ import static io.crosscut.servers.postgres.PostgresCluster.APPLICATION_USER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.zaxxer.hikari.HikariDataSource;
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ItemDependency;
@@ -22,6 +23,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import javax.sql.DataSource;
 import javax.sql.XAConnection;
 import javax.transaction.xa.XAResource;
 import javax.transaction.xa.Xid;
@@ -127,6 +129,39 @@ class TrackingDataSourceTest {
     connection.commit();
 
     assertThat(assertTrackedCommit().dependencies()).contains(laterReceipt);
+  }
+
+  @Test
+  void pooledConnectionIsTrackedInEachUse() throws SQLException {
+    try (HikariDataSource pool = new HikariDataSource()) {
+      pool.setDataSource(primary.createDataSource(APPLICATION_USER));
+      pool.setMaximumPoolSize(1);
+      for (boolean isAutoCommit : List.of(false, true)) {
+        context.addDependency(RECEIPT);
+        try (Connection pooled = wrapDataSource(pool);
+            Statement statement = pooled.createStatement()) {
+          pooled.setAutoCommit(isAutoCommit);
+          statement.execute("INSERT INTO payment DEFAULT VALUES");
+          if (!isAutoCommit) {
+            pooled.commit();
+          }
+        }
+        assertTrackedCommit();
+      }
+    }
+  }
+
+  @Test
+  void largeObjectMakesTheTokenIncomplete() throws SQLException {
+    connection.setAutoCommit(false);
+    try (Statement query = connection.createStatement()) {
+      ResultSet rows = query.executeQuery("SELECT lo_from_bytea(0, 'abc')");
+      assertThat(rows.next()).isTrue();
+
+      assertThat(rows.getBlob(1).length()).isEqualTo(3);
+    }
+
+    assertThat(context.getToken().isComplete()).isFalse();
   }
 
   @Test
@@ -443,7 +478,7 @@ class TrackingDataSourceTest {
     assertThat(context.getToken().isComplete()).isFalse();
   }
 
-  private Connection wrapDataSource(PGSimpleDataSource dataSource) throws SQLException {
+  private Connection wrapDataSource(DataSource dataSource) throws SQLException {
     return new TrackingDataSource(dataSource, () -> context).getConnection();
   }
 

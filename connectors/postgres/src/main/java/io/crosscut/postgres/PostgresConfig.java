@@ -36,29 +36,6 @@ public record PostgresConfig(
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("localhost|127(\\.\\d{1,3}){3}|\\[::1]");
 
-  /** Returns a table with the defaults of the other keys. */
-  public static PostgresConfig createConfig(
-      String name,
-      String host,
-      List<Address> addresses,
-      String user,
-      @Nullable Path passwordFile,
-      Path spoolDirectory) {
-    return new PostgresConfig(
-        name,
-        host,
-        addresses,
-        user,
-        passwordFile,
-        spoolDirectory,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null);
-  }
-
   @Override
   public String service() {
     return SERVICE;

@@ -157,6 +157,44 @@ class InspectionTest {
   }
 
   @Test
+  void agentAuthenticatesWithAClientCertificate(@TempDir Path otherDirectory) throws Exception {
+    Path certificate = createCertificate(PostgresCluster.BACKUP_USER);
+    ServerUser.transferOwnership(directory);
+    try (PostgresCluster other =
+        PostgresCluster.startServer(
+            otherDirectory,
+            "ssl = on",
+            "ssl_cert_file = '" + certificate + "'",
+            "ssl_key_file = '" + certificate + "'",
+            "ssl_ca_file = '" + certificate + "'")) {
+      other.getPrimary().stop();
+      Files.writeString(
+          other.getPrimary().getDataDirectory().resolve("pg_hba.conf"),
+          """
+          hostssl all,replication crosscut 127.0.0.0/8 cert
+          host all postgres 127.0.0.0/8 scram-sha-256
+          """);
+      other.getPrimary().start();
+      PostgresConfig config =
+          new PostgresConfig(
+              TestBackup.SOURCE_NAME,
+              "localhost",
+              other.listAddresses(),
+              PostgresCluster.BACKUP_USER,
+              null,
+              otherDirectory.resolve("spool"),
+              null,
+              "require",
+              null,
+              Path.of(certificate + ".public"),
+              Path.of(certificate + ".key"),
+              60_000);
+
+      assertThat(inspectServer(config)).isEmpty();
+    }
+  }
+
+  @Test
   void onlyLoopbackAddressesSkipVerificationByDefault() {
     PostgresConfig config = TestBackup.createConfig(cluster, directory, 1000);
 
@@ -195,7 +233,7 @@ class InspectionTest {
         60_000);
   }
 
-  /** Returns a file with a self-signed certificate and its key. NAME.pem.public lacks the key. */
+  /** Returns a file with a self-signed certificate and its key. Two more files have one each. */
   private static Path createCertificate(String name) throws Exception {
     Path storeFile = directory.resolve(name + ".p12");
     Commands.runCommand(
@@ -219,11 +257,15 @@ class InspectionTest {
     KeyStore store = KeyStore.getInstance(storeFile.toFile(), storePassword);
     String certificate = formatPem("CERTIFICATE", store.getCertificate(name).getEncoded());
     Files.writeString(directory.resolve(name + ".pem.public"), certificate);
-    Path file =
-        Files.writeString(
-            directory.resolve(name + ".pem"),
-            certificate + formatPem("PRIVATE KEY", store.getKey(name, storePassword).getEncoded()));
-    return Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    String key = formatPem("PRIVATE KEY", store.getKey(name, storePassword).getEncoded());
+    writePrivateFile(name + ".pem.key", key);
+    return writePrivateFile(name + ".pem", certificate + key);
+  }
+
+  private static Path writePrivateFile(String name, String content) throws IOException {
+    return Files.setPosixFilePermissions(
+        Files.writeString(directory.resolve(name), content),
+        PosixFilePermissions.fromString("rw-------"));
   }
 
   private static String formatPem(String label, byte[] content) {

@@ -194,6 +194,14 @@ class RestoreTest {
       copy.executeSql("INSERT INTO old_payment VALUES (4)", "CHECKPOINT");
       assertThat(copy.queryValue("SELECT sum(id) FROM old_payment")).isEqualTo("7");
       assertThat(copy.getDataDirectory().resolve("crosscut_tablespaces")).isNotEmptyDirectory();
+
+      // After a failover, the copy is production.
+      PostgresConfig config =
+          TestBackup.createConfig(cluster, List.of(copy.getAddress()), directory, 60_000);
+      try (TestBackup next = new TestBackup(cluster, directory, config);
+          PostgresServer secondCopy = next.startCopy(next.seedSource())) {
+        assertThat(secondCopy.queryValue("SELECT sum(id) FROM old_payment")).isEqualTo("7");
+      }
     }
     assertThat(server.queryValue("SELECT sum(id) FROM old_payment")).isEqualTo("3");
     server.executeSql("DROP TABLE old_payment", "DROP TABLESPACE archive");

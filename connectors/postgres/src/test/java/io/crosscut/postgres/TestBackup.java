@@ -11,6 +11,7 @@ import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.platform.Address;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.postgres.source.PostgresSource;
@@ -82,10 +83,15 @@ final class TestBackup implements Closeable {
   }
 
   static PostgresConfig createConfig(PostgresCluster cluster, Path directory, int timeoutMs) {
+    return createConfig(cluster, cluster.listAddresses(), directory, timeoutMs);
+  }
+
+  static PostgresConfig createConfig(
+      PostgresCluster cluster, List<Address> addresses, Path directory, int timeoutMs) {
     return new PostgresConfig(
         SOURCE_NAME,
         "localhost",
-        cluster.listAddresses(),
+        addresses,
         PostgresCluster.BACKUP_USER,
         cluster.getPasswordFile(),
         directory.resolve("spool"),

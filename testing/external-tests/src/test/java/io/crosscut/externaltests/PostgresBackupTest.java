@@ -24,6 +24,8 @@ import tools.jackson.databind.JsonNode;
 class PostgresBackupTest {
   private static final String COUNT_QUERY = "SELECT count(*) FROM item";
 
+  private record ItemCounts(int receiptCount, int paymentCount) {}
+
   @TempDir Path directory;
   private final ResourceStack resources = new ResourceStack();
   private final DependencyContext context = new DependencyContext();
@@ -72,8 +74,11 @@ class PostgresBackupTest {
     assertThat(cuts.get("breaks")).isEmpty();
     assertThat(cuts.get("restorable")).as("ranges of cuts").hasSize(1);
     assertThat(backup.runCommand("cuts", "show", lastEpoch)).contains("on timeline 2");
-    assertRestoredCounts(firstEpoch, 10);
-    assertRestoredCounts(lastEpoch, 40);
+    assertThat(countItems(restoreCut(firstEpoch))).isEqualTo(new ItemCounts(10, 10));
+
+    Path promoted = directory.resolve("promoted");
+    backup.runCommand("promote", "--output", promoted);
+    assertThat(countItems(promoted)).isEqualTo(new ItemCounts(paymentCount, paymentCount));
   }
 
   private void writePayments(int count) throws SQLException {
@@ -109,14 +114,19 @@ class PostgresBackupTest {
     return epoch[0];
   }
 
-  private void assertRestoredCounts(long epoch, int expectedCount) throws Exception {
+  private Path restoreCut(long epoch) throws IOException {
     Path output = directory.resolve("restored-" + epoch);
     backup.runCommand("restore", "--cut", epoch, "--output", output, "--read-back");
+    return output;
+  }
+
+  private ItemCounts countItems(Path output) throws Exception {
     ServerUser.transferOwnership(output);
     try (PostgresServer receiptCopy = receipts.startCopy(output.resolve("receipts"));
         PostgresServer ledgerCopy = ledger.startCopy(output.resolve("ledger"))) {
-      assertThat(receiptCopy.queryValue(COUNT_QUERY)).isEqualTo(Integer.toString(expectedCount));
-      assertThat(ledgerCopy.queryValue(COUNT_QUERY)).isEqualTo(Integer.toString(expectedCount));
+      return new ItemCounts(
+          Integer.parseInt(receiptCopy.queryValue(COUNT_QUERY)),
+          Integer.parseInt(ledgerCopy.queryValue(COUNT_QUERY)));
     }
   }
 

@@ -59,7 +59,7 @@ public final class TarExtractor {
         directory.writeFile(filePath, 0, ByteBuffer.allocate(0));
       }
       case '5' -> directory.createDirectory(pathPrefix + name);
-      default -> {} // The end of the archive, or a tablespace's link, which a restore replaces.
+      default -> {} // The end of the archive.
     }
   }
 

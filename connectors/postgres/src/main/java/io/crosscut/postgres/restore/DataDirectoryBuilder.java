@@ -29,9 +29,9 @@ final class DataDirectoryBuilder {
   private static final String RECOVERY_FILE = "crosscut-recovery.conf";
   private static final String ORIGINAL_SUFFIX = ".production";
 
-  /** They can name production's data directory, WAL archive and primary. */
-  private static final List<String> REPLACED_FILES =
-      List.of("postgresql.conf", "postgresql.auto.conf");
+  /** They can name production's data directory, tablespaces, WAL archive and primary. */
+  private static final List<String> RENAMED_FILES =
+      List.of("postgresql.conf", "postgresql.auto.conf", "tablespace_map");
 
   private static final String DEFAULT_ACCESS =
       """
@@ -55,7 +55,7 @@ final class DataDirectoryBuilder {
     TimelineHistory history = backup.getHistory();
     history = history.truncateAt(history.findTimelineAt(backup.getWalEndLsn() - 1));
     writeSettings(address, history.timeline());
-    linkTablespaces();
+    linkTablespaces(dataDirectory);
     moveSegments(history);
     Files.setPosixFilePermissions(files, PosixFilePermissions.fromString("rwx------"));
     disk.syncDirectory(files);
@@ -66,7 +66,7 @@ final class DataDirectoryBuilder {
   private void writeSettings(Address address, long timeline) throws IOException {
     // The recovery file is written after the originals are renamed, and before their replacements.
     if (!disk.exists(files.resolve(RECOVERY_FILE))) {
-      for (String name : REPLACED_FILES) {
+      for (String name : RENAMED_FILES) {
         if (disk.exists(files.resolve(name))) {
           disk.rename(files.resolve(name), files.resolve(name + ORIGINAL_SUFFIX));
         }
@@ -119,12 +119,13 @@ final class DataDirectoryBuilder {
         .formatted(timeline, RECOVERY_FILE);
   }
 
-  /** The links are relative, so the data directory can be moved. */
-  private void linkTablespaces() throws IOException {
+  /** The links are absolute, because a base backup of the copy misreads relative ones. */
+  private void linkTablespaces(Path dataDirectory) throws IOException {
     for (String oid : disk.listNames(files.resolve(BackupDirectory.TABLESPACE_DIRECTORY))) {
       Path link = files.resolve("pg_tblspc").resolve(oid);
       disk.delete(link);
-      Files.createSymbolicLink(link, Path.of("..", BackupDirectory.TABLESPACE_DIRECTORY, oid));
+      Files.createSymbolicLink(
+          link, dataDirectory.toAbsolutePath().resolve(BackupDirectory.TABLESPACE_DIRECTORY, oid));
     }
     disk.syncDirectory(files.resolve("pg_tblspc"));
   }

@@ -69,7 +69,7 @@ public final class PostgresRestoreTarget implements RestoreTarget {
     for (PostgresConfig source : config.listSources(PostgresConfig.class)) {
       closeWriter(source.name());
       Path dataDirectory = directory.resolve(source.name());
-      if (!disk.exists(dataDirectory)) {
+      if (!disk.exists(dataDirectory.resolve("PG_VERSION"))) {
         try (BackupDirectory backup =
             new BackupDirectory(disk, getPartialDirectory(source.name()))) {
           new DataDirectoryBuilder(disk, backup)

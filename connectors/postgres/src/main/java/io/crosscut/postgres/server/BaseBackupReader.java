@@ -18,9 +18,12 @@ public final class BaseBackupReader {
 
   private static final Duration DATA_TIMEOUT = Duration.ofMinutes(1);
 
-  /** PROGRESS adds the sizes. The agent streams the WAL, so it waits for no archiver. */
+  /**
+   * PROGRESS adds the sizes. Without TABLESPACE_MAP, a tablespace's path is limited to 99 bytes.
+   * The agent streams the WAL, so it waits for no archiver.
+   */
   private static final String COMMAND =
-      "BASE_BACKUP (LABEL 'crosscut', CHECKPOINT 'fast', PROGRESS, WAIT false)";
+      "BASE_BACKUP (LABEL 'crosscut', CHECKPOINT 'fast', PROGRESS, TABLESPACE_MAP, WAIT false)";
 
   private static final char COPY_OUT_RESPONSE = 'H';
 

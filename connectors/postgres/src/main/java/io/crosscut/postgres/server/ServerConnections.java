@@ -3,10 +3,13 @@ package io.crosscut.postgres.server;
 import io.crosscut.platform.Address;
 import io.crosscut.postgres.PostgresConfig;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Properties;
@@ -65,6 +68,10 @@ public final class ServerConnections {
     setPath(properties, "sslrootcert", config.sslRootCertificateFile());
     setPath(properties, "sslcert", config.sslCertificateFile());
     setPath(properties, "sslkey", config.sslKeyFile());
+    if (config.sslCertificateFile() != null) {
+      // The driver would assume that a PEM key is RSA.
+      properties.setProperty("pemKeyAlgorithm", readKeyAlgorithm(config.sslCertificateFile()));
+    }
     if (config.passwordFile() != null) {
       properties.setProperty("password", readPassword(config.passwordFile()));
     }
@@ -88,6 +95,17 @@ public final class ServerConnections {
       return Files.readString(file).replaceFirst("^\uFEFF", "").lines().findFirst().orElse("");
     } catch (IOException e) {
       throw new IOException("cannot read password_file " + file + ": " + e, e);
+    }
+  }
+
+  private static String readKeyAlgorithm(Path certificateFile) throws IOException {
+    try (InputStream input = Files.newInputStream(certificateFile)) {
+      return CertificateFactory.getInstance("X.509")
+          .generateCertificate(input)
+          .getPublicKey()
+          .getAlgorithm();
+    } catch (IOException | CertificateException e) {
+      throw new IOException("cannot read ssl_certificate_file " + certificateFile + ": " + e, e);
     }
   }
 
