@@ -120,7 +120,7 @@ public final class PrimarySession implements WalInput, Closeable {
     sql.queryRow(
         TERMINATE_QUERY,
         ServerConnections.APPLICATION_NAME,
-        Long.toString(config.getTimeout().toMillis()));
+        Long.toString(config.getTimeout().toMillis() / 2));
     lastProbeAtNanos = clock.getMonotonicNanos();
     lastProbe = emitProbe();
   }
