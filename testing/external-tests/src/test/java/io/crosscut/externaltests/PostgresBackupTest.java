@@ -40,7 +40,7 @@ class PostgresBackupTest {
   }
 
   @Test
-  void paymentsAreRestoredAfterAnAgentRestartAndAFailover() throws Exception {
+  void cutsAreClosedAndContinueThroughAnAgentRestartAndAFailover() throws Exception {
     ServerUser.transferOwnership(directory);
     receipts = resources.add(PostgresCluster.startServer(directory.resolve("receipts")));
     ledger =
@@ -59,6 +59,16 @@ class PostgresBackupTest {
                 "ledger"));
     backup.startNodes();
     long firstEpoch = awaitSavedPayments();
+
+    requireClosureOfALateProposal(firstEpoch);
+    ledger.getPrimary().executeSql("CREATE TABLE untracked AS SELECT 1 AS id");
+    awaitSavedPayments();
+    assertThat(
+            listCutsAfter(firstEpoch)
+                .valueStream()
+                .mapToLong(cut -> cut.get("untracked_write_count").asLong())
+                .sum())
+        .isOne();
 
     backup.getAgent("ledger").kill();
     writePayments(10);
@@ -79,6 +89,34 @@ class PostgresBackupTest {
     Path promoted = directory.resolve("promoted");
     backup.runCommand("promote", "--output", promoted);
     assertThat(countItems(promoted)).isEqualTo(new ItemCounts(paymentCount, paymentCount));
+  }
+
+  /** The receipts' agent proposes its marker before some payments, and the ledger's after them. */
+  private void requireClosureOfALateProposal(long savedEpoch) throws Exception {
+    int earlierCount = paymentCount;
+    backup.getAgent("ledger").pause();
+    Thread.sleep(1000);
+    Instant writtenAt = Instant.now();
+    writePayments(10);
+    backup.getAgent("ledger").resume();
+    awaitSavedPayments();
+
+    for (JsonNode cut : listCutsAfter(savedEpoch)) {
+      if (Instant.parse(cut.get("ended_at").asString()).isAfter(writtenAt)) {
+        ItemCounts counts = countItems(restoreCut(cut.get("epoch").asLong()));
+        if (counts.paymentCount > earlierCount) {
+          assertThat(counts).isEqualTo(new ItemCounts(paymentCount, paymentCount));
+          return;
+        }
+      }
+    }
+    throw new AssertionError("no cut has the payments after " + writtenAt);
+  }
+
+  private JsonNode listCutsAfter(long epoch) throws IOException {
+    return backup
+        .runJsonCommand("cuts", "list", "--from", epoch + 1, "--limit", 10_000)
+        .get("cuts");
   }
 
   private void writePayments(int count) throws SQLException {
