@@ -104,8 +104,8 @@ final class BreakChecker {
   }
 
   private List<HistoryBreak> listBreaksWithHold(IntervalSet savedEpochs) {
-    return expected.getTopology().sources().stream()
-        .flatMap(source -> source.breaks().stream())
+    return expected.createBreakFlags().flags().stream()
+        .map(CutFlags.Flag::historyBreak)
         .filter(historyBreak -> historyBreak.lastClosedEpoch() >= savedEpochs.findFirstPresent(0))
         .filter(
             historyBreak ->

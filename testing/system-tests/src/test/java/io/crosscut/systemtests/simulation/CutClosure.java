@@ -57,10 +57,15 @@ final class CutClosure {
       Write proven = source.findProvenWrite(proof);
       boolean isAuthentic = proven != null && write.serviceHadKey && proof.mac() != 0;
       isTracked &= isAuthentic || proven == null;
-      mayHaveUncheckedProof |= isAuthentic ? isCompacted(proven) : proof.fingerprint() != 0;
+      mayHaveUncheckedProof |= isAuthentic ? isCompacted(source, proven) : proof.fingerprint() != 0;
       if (proven != null && isLost(source, proven)) {
         missingWrites.add(
-            new MissingWrite(write, source, proven, /* isProven= */ true, isAuthentic));
+            new MissingWrite(
+                write,
+                source,
+                proven,
+                /* isProven= */ true,
+                isAuthentic && !isCountedInstead(source, proven)));
       }
     }
     hasUntrackedWrite |= !isTracked;
@@ -74,7 +79,12 @@ final class CutClosure {
             write,
             dependency);
         missingWrites.add(
-            new MissingWrite(write, source, dependency, /* isProven= */ false, isTracked));
+            new MissingWrite(
+                write,
+                source,
+                dependency,
+                /* isProven= */ false,
+                isTracked && !isCountedInstead(source, dependency)));
       }
     }
   }
@@ -82,9 +92,24 @@ final class CutClosure {
   /**
    * Returns whether a standby may have deleted the fingerprint at the position of {@code write}.
    */
-  private boolean isCompacted(Write write) {
-    return expected.isPositionInCut(
-        write.source, write.position, expected.getRetention().floorEpoch());
+  private boolean isCompacted(ExpectedSource source, Write write) {
+    return expected.isPositionCompacted(source, write.position, epoch);
+  }
+
+  /**
+   * Only a fingerprint shows the loss of a write within a run. If a base has replaced it, or the
+   * proof, the cut may count as untracked instead of being flagged.
+   */
+  private boolean isCountedInstead(ExpectedSource source, Write lost) {
+    if (source.hasForkedRun
+        && (isCompacted(source, lost) || expected.startsSeededGeneration(epoch))
+        && expected.getWatermark().untrackedCuts().contains(epoch)) {
+      // A service logs each proof once, so later writes with it need no count of their own.
+      for (Write write = lost; write != null && write.isRolledBack; write = write.predecessor) {
+        write.isCountedAsUntracked = true;
+      }
+    }
+    return lost.isCountedAsUntracked;
   }
 
   boolean isLost(ExpectedSource source, Write write) {

@@ -187,9 +187,13 @@ final class DiskLossFaults {
    * Kills the agents of {@code source}. The end of the fault returns the host to its disk of this
    * instant, unless another fault has started an agent or lost data there, and runs {@code
    * restart}. Returns null if that does not apply.
+   *
+   * @param keepsMemory the service restarts now, and continues with that run's id after the
+   *     rollback, like a snapshot with memory from just after its start
    */
-  Fault startUnnoticedRollback(ExpectedSource source, Runnable restart) {
-    if (!canStartCopy(source)) {
+  Fault startUnnoticedRollback(ExpectedSource source, boolean keepsMemory, Runnable restart) {
+    if (!canStartCopy(source)
+        || (keepsMemory && !MemorySnapshot.isServing(system.getPrimary(), source))) {
       return null;
     }
     PrimaryRegion primary = system.getPrimary();
@@ -200,6 +204,13 @@ final class DiskLossFaults {
     long revealedCount =
         source.getLineage().writes.stream().filter(write -> write.revealed).count();
     source.receivesEvidence = true;
+    MemorySnapshot memory = keepsMemory ? new MemorySnapshot(primary, source) : null;
+    long startNanos = host.getClock().getMonotonicNanos();
+    if (keepsMemory) {
+      system.getNode(source.name).getProcess().kill();
+      source.pinnedStartNanos = startNanos;
+      system.getNode(source.name).startIfStopped();
+    }
     return new Fault(
         host.getName(),
         () -> {
@@ -207,7 +218,15 @@ final class DiskLossFaults {
               && agents.equals(listAgentProcesses(source))
               && canStartCopy(source)) {
             source.recordUnnoticedRollback(revealedCount);
-            host.rollBackDisk(disk);
+            // The checker cannot return to a snapshot that has the removed writes.
+            memorySnapshots.remove(source);
+            if (keepsMemory && memory.hasCurrentBlock()) {
+              source.pinnedStartNanos = startNanos;
+              source.hasForkedRun = true;
+              memory.restoreHost();
+            } else {
+              host.rollBackDisk(disk);
+            }
           }
           restart.run();
         });

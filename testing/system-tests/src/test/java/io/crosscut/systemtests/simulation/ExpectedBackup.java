@@ -141,14 +141,15 @@ final class ExpectedBackup {
   }
 
   /**
-   * Returns whether {@code position} is within {@code source}'s share of saved cut {@code epoch}.
+   * Returns whether a compaction of the generation of cut {@code epoch} has passed {@code
+   * position}.
    */
-  boolean isPositionInCut(String source, long position, long epoch) {
+  boolean isPositionCompacted(ExpectedSource source, long position, long epoch) {
     return topology.listSourcesAt(epoch).stream()
-        .filter(history -> history.getName().equals(source))
+        .filter(history -> history.hasIdentity(source.timeline, source.name))
         .anyMatch(
             history ->
-                position <= getVerifier(history.getSequenceAt(epoch)).getMarkerPosition(epoch));
+                position <= getVerifier(history.getSequenceAt(epoch)).getCompactedPosition());
   }
 
   void acceptTopology(Topology stored) {

@@ -37,6 +37,12 @@ final class ExpectedSource {
   /** The checker cannot read the last marker of such a journal, so it allows no later loss. */
   boolean journalDamaged;
 
+  /** Two logs have one run id, so only a fingerprint distinguishes their writes. */
+  boolean hasForkedRun;
+
+  /** The monotonic time from which the next start derives its run id; null for the true time. */
+  Long pinnedStartNanos;
+
   /** See {@link #receivesMacs}. */
   boolean receivesEvidence;
 
@@ -112,6 +118,10 @@ final class ExpectedSource {
 
   boolean isWrittenByClone(Write write) {
     return clones.stream().anyMatch(clone -> clone.lineage.equals(write.lineage));
+  }
+
+  boolean hasClone() {
+    return !clones.isEmpty();
   }
 
   boolean hasWritingClone() {

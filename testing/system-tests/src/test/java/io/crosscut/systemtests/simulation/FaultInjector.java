@@ -43,6 +43,7 @@ final class FaultInjector {
   private final FileDamageFaults fileDamage;
   private final SourceHostFaults sourceHosts;
   private final BlobDamageFaults blobDamage;
+  private final OldTokenFaults oldTokens;
   private final OperatorActions operator;
   private final List<FaultType> types;
   private final List<Fault> activeFaults = new ArrayList<>();
@@ -63,6 +64,7 @@ final class FaultInjector {
     this.diskLosses = diskLosses;
     fileDamage = new FileDamageFaults(system, diskLosses);
     blobDamage = new BlobDamageFaults(system);
+    oldTokens = new OldTokenFaults(system);
     this.operator = operator;
     this.trace = trace;
     this.types = types;
@@ -234,8 +236,13 @@ final class FaultInjector {
               diskLosses.tryRestoreSourceMemory(source)
                   ? createRestartFault(primary.getHost(source))
                   : null;
-          case SOURCE_UNNOTICED_ROLLBACK ->
-              diskLosses.startUnnoticedRollback(source, () -> restartHost(primary.getHost(source)));
+          case OLD_TOKEN -> oldTokens.delayToken(source);
+          case UNTRACKED_CLIENTS -> omitDependencies(primary);
+          case SOURCE_UNNOTICED_ROLLBACK, SOURCE_UNNOTICED_MEMORY_ROLLBACK ->
+              diskLosses.startUnnoticedRollback(
+                  source,
+                  type == FaultType.SOURCE_UNNOTICED_MEMORY_ROLLBACK,
+                  () -> restartHost(primary.getHost(source)));
           case SOURCE_IMAGE -> diskLosses.bootSourceImage(source);
           case SECOND_AGENT -> diskLosses.startSecondAgent(source);
           case AGENT_DIRECTORY_LOSS ->
@@ -284,6 +291,14 @@ final class FaultInjector {
           case CANCELLED_SWITCHOVER ->
               new Fault("all sources", operator.getOperator().requestSeal());
         });
+  }
+
+  private static Fault omitDependencies(PrimaryRegion region) {
+    if (!region.sendsDependencies) {
+      return null;
+    }
+    region.sendsDependencies = false;
+    return new Fault("all clients", () -> region.sendsDependencies = true);
   }
 
   private Fault suspendHost(SimulatedHost host) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -53,16 +54,15 @@ final class FlagOracle {
   /** The lost writes that have an entry in {@link #requiredFlags}. */
   private final Set<Write> requiredWrites = new HashSet<>();
 
-  /** The lost writes that a checked proof in a saved cut has named. */
-  private final Set<Write> provenWrites = new HashSet<>();
-
   /**
    * For each lost write, the first cut that has the proof of it or of a later write of its log, or
    * that follows the reseed of that log.
    */
   private final Map<Write, Long> listedEpochs = new HashMap<>();
 
-  /** The cuts that have a new missing dependency, or follow the reseed of a diverged source. */
+  /**
+   * The cuts that add a write with a missing dependency, or follow the reseed of a diverged source.
+   */
   private final Set<Long> causeEpochs = new HashSet<>();
 
   private CutFlags checkedFlags = CutFlags.NONE;
@@ -115,7 +115,13 @@ final class FlagOracle {
    * @param acknowledgedEpoch the last cut that they may cover
    */
   void checkFinalFlags(CutFlags flags, long acknowledgedEpoch) {
-    checkFlagStarts(flags, savedEpochs, epoch -> causeEpochs.contains(epoch) || isAtRisk(epoch));
+    // After a promotion, no writer can refute the claim of an idle clone.
+    checkFlagStarts(
+        flags,
+        savedEpochs,
+        epoch ->
+            causeEpochs.contains(epoch)
+                || isAtRisk(epoch, source -> source.mayHaveBreak() || source.hasClone()));
     for (long epoch : savedEpochs.tailSet(acknowledgedEpoch, false)) {
       requireTrue(
           !isFlagged(flags, epoch),
@@ -158,13 +164,10 @@ final class FlagOracle {
 
   /** A proof also implies the earlier writes of its log, so its waiver covers those. */
   private void listWrite(CutClosure cut, MissingWrite missing) {
-    if (!provenWrites.contains(missing.lost())) {
-      causeEpochs.add(cut.epoch);
-    }
+    causeEpochs.add(cut.epoch);
     if (!missing.isTracked()) {
       return;
     }
-    provenWrites.add(missing.lost());
     for (Write write = missing.lost();
         write != null && !listedEpochs.containsKey(write) && cut.isLost(missing.source(), write);
         write = write.predecessor) {
@@ -191,16 +194,19 @@ final class FlagOracle {
     CutFlags breakFlags = expected.createBreakFlags();
     requiredFlags.forEach(flag -> checkRequiredFlag(breakFlags, epochs, flag));
     checkFlagStarts(breakFlags, epochs, causeEpochs::contains);
-    checkFlagStarts(checkedFlags, epochs, epoch -> causeEpochs.contains(epoch) || isAtRisk(epoch));
+    checkFlagStarts(
+        checkedFlags,
+        epochs,
+        epoch -> causeEpochs.contains(epoch) || isAtRisk(epoch, ExpectedSource::mayHaveLostWrites));
   }
 
-  /** Returns whether a source has lost writes, and cut {@code epoch} counts as untracked. */
-  private boolean isAtRisk(long epoch) {
+  /** Returns whether a source justifies an alert, and cut {@code epoch} counts as untracked. */
+  private boolean isAtRisk(long epoch, Predicate<ExpectedSource> justifiesAlert) {
     Long previousEpoch = savedEpochs.lower(epoch);
     IntervalSet addedEpochs =
         IntervalSet.ofRange(previousEpoch == null ? 1 : previousEpoch + 1, epoch);
     return !expected.getWatermark().untrackedCuts().intersect(addedEpochs).isEmpty()
-        && expected.getSources().stream().anyMatch(ExpectedSource::mayHaveLostWrites);
+        && expected.getSources().stream().anyMatch(justifiesAlert);
   }
 
   private void checkFlagStarts(CutFlags flags, NavigableSet<Long> epochs, LongPredicate hasCause) {
@@ -210,8 +216,8 @@ final class FlagOracle {
           !isFlagged(flags, epoch)
               || (previousEpoch != null && isFlagged(flags, previousEpoch))
               || hasCause.test(epoch),
-          "rule 21: cut %d lacks no new dependency, and follows no reseed and no flagged cut, but"
-              + " has the breaks %s; the acknowledged cuts are %s",
+          "rule 21: cut %d lacks no dependency of its own writes, and follows no reseed and no"
+              + " flagged cut, but has the breaks %s; the acknowledged cuts are %s",
           epoch,
           flags.listBreaks(epoch),
           requestedAcknowledgements);

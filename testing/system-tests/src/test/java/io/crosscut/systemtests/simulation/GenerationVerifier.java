@@ -30,6 +30,7 @@ final class GenerationVerifier {
   private Lineage lineage;
   private int snapshotIndex = -1;
   private int recordCount;
+  private long compactedPosition = -1;
 
   GenerationVerifier(SequenceId sequence, ExpectedSource source) {
     this.sequence = sequence;
@@ -70,7 +71,12 @@ final class GenerationVerifier {
     return sealedEpochs.contains(epoch);
   }
 
-  long getMarkerPosition(long epoch) {
+  /** Returns the end of the newest base that a standby has built from deltas, or -1. */
+  long getCompactedPosition() {
+    return compactedPosition;
+  }
+
+  private long getMarkerPosition(long epoch) {
     return LogPosition.fromMarker(firstCopies.get(epoch).delta().manifest().markerEntry().marker())
         .offset();
   }
@@ -101,6 +107,9 @@ final class GenerationVerifier {
         elements.equals(ExpectedSource.computeState(expected, snapshotIndex)),
         "P3: base %s differs from the state of its cut",
         base);
+    if (!base.equals(sequence.getSeedBase())) {
+      compactedPosition = Math.max(compactedPosition, getMarkerPosition(base.baseEpoch()));
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.client.CausalContext;
+import io.crosscut.client.EndedTimelineException;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.MutationWriter;
@@ -17,9 +18,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -41,12 +42,16 @@ final class ModelClient {
   private final SystemParameters parameters;
   private final List<String> sources;
   private final Function<String, ModelService> services;
-  private final Predicate<WriteProof> dependencyFilter;
+  private final BooleanSupplier sendsDependencies;
   private final CausalContext context;
   private final Map<Lineage, Write> newestSeenWrites = new LinkedHashMap<>();
-  private final Set<Write> rolledBackWrites = new LinkedHashSet<>();
+
+  /** The imported writes, and those that a rollback has removed from their lineage. */
+  private final Set<Write> otherSeenWrites = new LinkedHashSet<>();
+
   private long requestCount;
   private boolean observedBreak;
+  private boolean isStopped;
 
   /** {@code services} returns the latest run of the service with a name. */
   ModelClient(
@@ -55,8 +60,8 @@ final class ModelClient {
       SystemParameters parameters,
       List<String> sources,
       Function<String, ModelService> services,
-      Predicate<WriteProof> dependencyFilter) {
-    this.dependencyFilter = dependencyFilter;
+      BooleanSupplier sendsDependencies) {
+    this.sendsDependencies = sendsDependencies;
     this.simulation = simulation;
     this.parameters = parameters;
     this.sources = sources;
@@ -80,11 +85,16 @@ final class ModelClient {
     }
   }
 
+  /** Sends no further write. */
+  void stop() {
+    isStopped = true;
+  }
+
   /**
    * Continues after request {@code requestNumber}, unless its response or its timeout already has.
    */
   private void scheduleRequest(long requestNumber) {
-    if (requestNumber == requestCount) {
+    if (requestNumber == requestCount && !isStopped) {
       requestCount++;
       simulation.schedule(
           random.nextLong(MILLISECONDS.toNanos(parameters.maxThinkTimeMs())), this::sendRequest);
@@ -100,14 +110,38 @@ final class ModelClient {
     if (random.nextInt(3) == 0) {
       service.readStream(random.nextInt(service.getStreamCount()), createCallback(continuation));
     } else {
-      ByteWriter record = new ByteWriter();
-      MutationWriter mutations = new MutationWriter(record);
-      mutations.put(createKey(), createRandomBytes(parameters.valueBytes()));
-      if (random.nextInt(4) == 0) {
-        mutations.delete(createKey());
-      }
-      sendWrite(source, service, record, continuation);
+      var _ = sendWrite(source, service, createRecord(), continuation);
     }
+  }
+
+  /** Sends one write, which has a {@link Write#clientToken} once it is acknowledged. */
+  Write sendRecord(String source) {
+    Write write = sendWrite(source, services.apply(source), createRecord(), () -> {});
+    write.isLastRequest = true;
+    return write;
+  }
+
+  /** Imports the token of {@code exported} into a new client, unless its timeline has ended. */
+  boolean tryImportToken(Write exported) {
+    try {
+      context.importToken(exported.clientToken);
+    } catch (EndedTimelineException _) {
+      return false;
+    }
+    observedBreak |= exported.clientObservedBreak;
+    otherSeenWrites.add(exported);
+    otherSeenWrites.addAll(exported.dependencies);
+    return true;
+  }
+
+  private ByteWriter createRecord() {
+    ByteWriter record = new ByteWriter();
+    MutationWriter mutations = new MutationWriter(record);
+    mutations.put(createKey(), createRandomBytes(parameters.valueBytes()));
+    if (random.nextInt(4) == 0) {
+      mutations.delete(createKey());
+    }
+    return record;
   }
 
   /** Presents the context's proofs to their sources, as the stand-in client does. */
@@ -136,8 +170,10 @@ final class ModelClient {
     simulation.schedule(
         random.nextLong(MAX_UPLOAD_INTERVAL_NANOS),
         () -> {
-          uploadBlob(createKey(), BlobUpload.selectSize(random));
-          scheduleUpload();
+          if (!isStopped) {
+            uploadBlob(createKey(), BlobUpload.selectSize(random));
+            scheduleUpload();
+          }
         });
   }
 
@@ -160,17 +196,17 @@ final class ModelClient {
         .start();
   }
 
-  private void sendWrite(
+  private Write sendWrite(
       String source, ModelService service, ByteWriter record, Runnable continuation) {
     Write write =
         new Write(
             source,
             random.nextInt(service.getStreamCount()),
             Arrays.copyOf(record.getArray(), record.getSize()),
-            Stream.concat(newestSeenWrites.values().stream(), rolledBackWrites.stream()).toList());
+            Stream.concat(newestSeenWrites.values().stream(), otherSeenWrites.stream()).toList());
     HybridTimestamp token = context.getTimestamp();
     List<WriteProof> proofs = context.listDependencies();
-    write.proofs = proofs.stream().filter(dependencyFilter).toList();
+    write.proofs = sendsDependencies.getAsBoolean() ? proofs : List.of();
     write.omitsProofs = write.proofs.size() < proofs.size();
     simulation.schedule(
         random.nextLong(MAX_LATENCY_NANOS),
@@ -184,6 +220,7 @@ final class ModelClient {
                       write.clientObservedBreak = observedBreak;
                       continuation.run();
                     })));
+    return write;
   }
 
   private Consumer<ModelService.Response> createCallback(Runnable continuation) {
@@ -203,7 +240,7 @@ final class ModelClient {
 
   /** A later write of the same lineage does not imply one that a rollback has removed. */
   private Write selectNewerWrite(Write first, Write second) {
-    Stream.of(first, second).filter(write -> write.isRolledBack).forEach(rolledBackWrites::add);
+    Stream.of(first, second).filter(write -> write.isRolledBack).forEach(otherSeenWrites::add);
     return first.logIndex > second.logIndex ? first : second;
   }
 

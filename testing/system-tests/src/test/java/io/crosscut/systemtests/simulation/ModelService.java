@@ -249,11 +249,13 @@ final class ModelService {
       CommitLog.adoptRestoredDirectory(platform.disk(), standin.dataDirectory(), getStreamCount());
     }
     List<LogRecord> records = new ArrayList<>();
+    PinnedClock clock = new PinnedClock(platform.clock(), history.pinnedStartNanos);
+    history.pinnedStartNanos = null;
     CommitLog recovered =
         new CommitLog(
             config,
             history.name,
-            platform.clock(),
+            clock,
             platform.random().nextBoolean()
                 ? platform.disk()
                 : SourceHostFaults.hideDirectory(
@@ -262,6 +264,7 @@ final class ModelService {
             controlBlocks,
             flushed.checkpoint(),
             records::add);
+    clock.unpinTime();
     visibleState =
         new FlushedState(flushed.writeCount() + records.size(), recovered.getCheckpoint());
     control =

@@ -61,6 +61,7 @@ final class PrimaryRegion {
   private final Map<String, SourceFailures> failuresBySource = new HashMap<>();
   private final Map<String, Agent> agents = new HashMap<>();
   private final List<Runnable> agentStarters = new ArrayList<>();
+  private final List<ModelClient> clients = new ArrayList<>();
   private final SharedLink link;
   private final ConfigDistribution distribution;
   private boolean backedUp;
@@ -103,12 +104,23 @@ final class PrimaryRegion {
               parameters,
               activeSources,
               this::selectService,
-              _ -> sendsDependencies);
+              () -> sendsDependencies);
+      clients.add(client);
       client.start();
       if (index == 0 && parameters.hasBlobs() && simulation.getRandom().nextInt(6) == 0) {
         client.uploadLargeBlob();
       }
     }
+  }
+
+  /** Returns a client of the current release that sends only the requests that it is told to. */
+  ModelClient createClient() {
+    return new ModelClient(
+        simulation, config, parameters, List.of(), this::selectService, () -> true);
+  }
+
+  void stopClients() {
+    clients.forEach(ModelClient::stop);
   }
 
   void connectStandbys(List<String> standbys) {

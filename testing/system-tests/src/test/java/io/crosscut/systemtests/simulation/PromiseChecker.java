@@ -47,6 +47,9 @@ final class PromiseChecker {
   /** The lost cuts that an operator has told a promotion to omit. */
   IntervalSet droppedCuts = IntervalSet.EMPTY;
 
+  /** The wait for any earlier write can be the first report of its loss. */
+  boolean waitsForOldTokens = true;
+
   private final Simulation simulation;
 
   private final NavigableMap<Integer, GroupImage> groups = new TreeMap<>();

@@ -51,6 +51,7 @@ final class SeededRun {
   private static final double[] PREEMPTION_PROBABILITIES = {0, 0.005, 0.02, 0.06};
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Duration OBSERVATION_TIME = Duration.ofSeconds(1);
+  private static final Duration LATE_EVIDENCE_TIME = Duration.ofSeconds(6);
   private static final long FRESH_AGE_NANOS = SECONDS.toNanos(1);
 
   /** The reserve file, which {@code disk_limit_bytes} does not include. */
@@ -134,7 +135,6 @@ final class SeededRun {
           .sources
           .forEach(source -> source.checkLostDiskHasAlert(system.checker.expected.getTopology()));
       operator.findPromotion().ifPresent(this::awaitLateEvidence);
-      checkBreakDecisions();
       operator
           .findPromotion()
           .filter(Promotion::sealed)
@@ -144,6 +144,11 @@ final class SeededRun {
                     "the old primary refuses writes", firstRegion::refusesWrites, OBSERVATION_TIME);
                 system.checker.savedCuts.checkCutIsLossless(promotion.finalWatermark().epoch());
               });
+      if (operator.findPromotion().isPresent()) {
+        // Each further write to an old disk of the ended timeline would be a new loss.
+        firstRegion.stopClients();
+      }
+      checkBreakDecisions();
       return new Result(
           simulation.getScheduledEventCount(),
           NANOSECONDS.toMillis(simulation.getNowNanos()),
@@ -280,8 +285,9 @@ final class SeededRun {
     if (readFlags().equals(CutFlags.NONE)) {
       return;
     }
-    // The clients present their last proofs of lost writes.
-    simulation.runFor(OBSERVATION_TIME);
+    system.checker.waitsForOldTokens = false;
+    // The clients present their last proofs, and the agents of an ended timeline their last tails.
+    simulation.runFor(operator.findPromotion().isPresent() ? LATE_EVIDENCE_TIME : OBSERVATION_TIME);
     system.runUntil(
         "an announced cut follows every break and alert",
         () ->

@@ -168,11 +168,12 @@ final class SourceCopy {
         && history.getLineage().hasOwnWrites();
   }
 
-  /** Returns the proof of the last write that a clone has acknowledged. */
+  /** Returns the proof of the last write of a clone that its agent or a client must report. */
   Optional<WriteProof> findLastOwnProof() {
     return history.equals(source)
         ? Optional.empty()
         : history.appendedWrites.reversed().stream()
+            .filter(write -> agentProcess != null || !write.isLastRequest)
             .map(write -> write.replyProof)
             .filter(Objects::nonNull)
             .findFirst();

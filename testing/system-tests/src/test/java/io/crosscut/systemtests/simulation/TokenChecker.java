@@ -67,7 +67,7 @@ final class TokenChecker {
                 .reduce(Topology.NONE, Topology::getNewest));
     checkProvenLosses(reading);
     List<Sample> samples = listMissingSamples(history);
-    if (platform.clock().getMonotonicNanos() - nextCheckNanos >= 0) {
+    if (checker.waitsForOldTokens && platform.clock().getMonotonicNanos() - nextCheckNanos >= 0) {
       nextCheckNanos = platform.clock().getMonotonicNanos() + INTERVAL_NANOS;
       addRandomSamples(samples);
     }

@@ -35,6 +35,9 @@ final class Write {
   /** A rollback that no backup node can notice has removed it from its lineage. */
   boolean isRolledBack;
 
+  /** No standby was able to check its proof, so a cut counts as untracked instead. */
+  boolean isCountedAsUntracked;
+
   /**
    * The input of {@link TokenChecker}. No expected result is derived from a timestamp or an epoch.
    */
@@ -50,6 +53,9 @@ final class Write {
 
   /** The service had the key that verifies {@link #proofs} when it appended this write. */
   boolean serviceHadKey;
+
+  /** The client exits after the reply, so it presents no proof to the source. */
+  boolean isLastRequest;
 
   /** What the client's context exported after the reply; null if that has not arrived. */
   String clientToken;
