@@ -36,7 +36,10 @@ final class CutClosure {
   /** A write has a dependency that its service was not able to log (rule 22). */
   boolean hasUntrackedWrite;
 
-  /** A proof lacks its MAC or names a position in a base, or the cut starts with a seeded base. */
+  /**
+   * A proof lacks its MAC or names a position in a base, or the cut starts with a seeded base. The
+   * check of the first cut after a move also covers its unsaved predecessors.
+   */
   boolean mayHaveUncheckedProof;
 
   private final ExpectedBackup expected;
@@ -46,7 +49,7 @@ final class CutClosure {
     this.expected = expected;
     this.epoch = epoch;
     this.content = content;
-    mayHaveUncheckedProof = expected.startsSeededGeneration(epoch);
+    mayHaveUncheckedProof = expected.startsSeededGeneration(epoch) || expected.finishesMove(epoch);
   }
 
   /** Adds a write of {@code timeline} that the preceding cut lacks, and checks P2 for it. */

@@ -138,9 +138,20 @@ final class FlagOracle {
    * preceded the report, {@link #areLateFlagsPresent} applies instead.
    */
   void checkLateFlags() {
-    lateFlags.values().stream()
-        .filter(flag -> flag.source.timeline == expected.getTopology().timeline())
+    listCurrentLateFlags()
         .forEach(flag -> checkRequiredFlag(expected.createFlags(), savedEpochs, flag));
+  }
+
+  /** Returns whether {@link #checkLateFlags} passes. */
+  boolean areLateFlagsStored() {
+    return listCurrentLateFlags().stream()
+        .allMatch(flag -> findUnflaggedCut(expected.createFlags(), savedEpochs, flag).isEmpty());
+  }
+
+  private List<RequiredFlag> listCurrentLateFlags() {
+    return lateFlags.values().stream()
+        .filter(flag -> flag.source.timeline == expected.getTopology().timeline())
+        .toList();
   }
 
   /**

@@ -129,7 +129,10 @@ final class SeededRun {
           && (seed % EXPIRY_CHECK_SEED_INTERVAL == 0 || operator.findPromotion().isPresent())) {
         system.runUntilFreed(lastEpoch, TIMEOUT);
       }
-      system.checker.flags.checkLateFlags();
+      system.runUntil(
+          "an alert flags the untracked writes that depend on lost ones",
+          system.checker.flags::areLateFlagsStored,
+          TIMEOUT);
       system
           .getPrimary()
           .sources
