@@ -1,0 +1,68 @@
+package io.crosscut.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.s3.bucket.Bucket;
+import io.crosscut.s3.bucket.ObjectVersion;
+import io.crosscut.s3.bucket.VersionListing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The snapshot and the detection of lost data rely on these properties of the server's listing. */
+class VersionListingTest {
+  @Test
+  void everyPageSizeYieldsEachVersionOnceAndInOrder() throws Exception {
+    List<String> keys =
+        Stream.of(
+                "a b",
+                "a+b",
+                "a-b",
+                "a/b",
+                "a/b-/c",
+                "a/c/d",
+                "a0",
+                "b%41",
+                "b[1]",
+                "ü",
+                "\uFFFD",
+                "\uD83D\uDE00")
+            .sorted(ObjectVersion::compareKeys)
+            .toList();
+    try (TestBucket bucket = new TestBucket();
+        Bucket client = new Bucket(bucket.createConfig(), Duration.ofSeconds(20))) {
+      List<ItemDependency> expected = new ArrayList<>();
+      for (String key : keys.reversed()) {
+        expected.addFirst(bucket.putText(bucket.plainClient, key, "1"));
+        expected.addFirst(bucket.deleteKey(bucket.plainClient, key));
+        expected.addFirst(bucket.putText(bucket.plainClient, key, "2"));
+      }
+
+      for (int pageSize : List.of(1, 2, 3, 7, 1000)) {
+        List<ItemDependency> listed = new ArrayList<>();
+        for (VersionListing listing = new VersionListing(client, null, pageSize);
+            !listing.isFinished(); ) {
+          listing.readPage().forEach(v -> listed.add(bucket.createItem(v.key(), v.versionId())));
+        }
+        assertThat(listed).as("with pages of %d", pageSize).isEqualTo(expected);
+      }
+    }
+  }
+
+  /** MinIO does not support such keys, and lists only the shorter one. */
+  @Test
+  void objectThatAConflictingKeyHidesIsReportedAsLost() throws Exception {
+    try (TestBucket bucket = new TestBucket()) {
+      bucket.putText(bucket.plainClient, "a/b", "1");
+      TestBackup backup = TestBackup.seedBucket(bucket);
+      bucket.putText(bucket.plainClient, "a", "2");
+
+      assertThatThrownBy(backup::cutAllItems).isInstanceOf(SourceDivergedException.class);
+    }
+  }
+}

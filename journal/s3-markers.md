@@ -1,0 +1,64 @@
+# Markers of a bucket
+
+## Problem
+
+Rule 29 says that a marker's positions alone determine its records, in any process, and positions pass through Raft ten times a second. A bucket has no log.
+The prototype had shown that a cut must be a prefix of the clients' journal plus a set of versions: appending a required version to the journal pulls in all
+newer entries, and the closure never ends. Three things make that hard to name. The set is unbounded. A version must not replace a newer one that an earlier cut
+has, although the agent may be new. And a listing must know what the backup lacks.
+
+The options below were compared by reasoning. Only the chosen one was built, and none was timed.
+
+## Where the set lives
+
+| Option | Why not |
+|---|---|
+| In the position | An item id has 60 to 2,000 bytes, and a position at most 64 KiB. A listing can add thousands |
+| A linear topic that the agent appends to | An abandoned proposal, or a deposed agent's, becomes part of later cuts. It needs fencing, and a new agent must replay it to avoid going back |
+| Each version under its own key in the backup, ordered at restore | Overwritten versions are never compacted. `LastModified` ties, so it is no order |
+| **A tree of nodes in a topic** | Chosen |
+
+Each node has its parent's offset and hash, its versions, their merged tokens and the journal offset. A position names one node, and has 41 bytes. A proposal
+that is never committed is a branch without a reader. The cost is one Kafka write for each step of a closure that adds something, and that records cannot be
+shipped before their marker is closed.
+
+## Each key's order
+
+Taking the newest version whenever any is required never goes back, but for a busy key it brings newer dependencies in each round. Taking exactly the required
+version ends the closure, but needs to know whether the cut has a newer one. A full index of the bucket knows that, but takes time in proportion to the bucket to rebuild.
+
+`KeyResolver` walks the key's versions from the newest, and stops at the first that the cut has, needs, or *may* have. `VersionIndex` caches recent versions, and each
+node has the highest `LastModified` so far. A new agent starts with an empty cache, and treats everything up to that time as uncertain. That bound is in the past, so the
+closure still ends, and a takeover reads one node. A superseded version gets no record, but its token is reported, because its reader depends on it.
+
+The SDK splits a listing into versions and delete markers, and their times tie. `ListingOrder` takes the order from the reply's XML. MinIO takes a version's time before it
+locks the key (`erasure-object.go`), so a new version can appear behind an existing one; nothing here assumes otherwise.
+
+## What the listing must add
+
+Each complete listing raises `listedSecond` to its start minus `max_upload_s`. Everything older is in the cut, so the cache needs only newer versions. That is an assumption
+about the server, so each listing checks it: it digests the bucket's state at the previous `listedSecond`, and compares that with the previous listing's digest. It also
+requires every cached version to be present. That detects an old disk, a deleted current version and a late upload, but cannot tell them apart. An automatic reseed would accept
+lost data without a flag, so the source diverges.
+
+Bucket notifications were not built. They need settings on the server, differ between servers and can be lost, so the listing is needed anyway. They would only shorten the second age.
+
+## Seeding
+
+A snapshot is the newest version of each key before a second of the server's clock. `openSnapshot` reads the journal's end and then waits for that clock to tick. The first
+listing runs during the seeding, and would ship the last `max_upload_s` of objects again. It therefore skips versions whose key the snapshot has yet to list.
+
+On a server that dates a multipart upload by its start, one that completes during the seeding can be in the snapshot before what its last parts depend on. MinIO dates it by its completion.
+
+## The wrapper
+
+A write's journal entry carries the context's token, so its acknowledgement replaces that token by one journal position (rule 24). Without that, a context that only uses S3
+outgrew the 2 KB of metadata after about 25 puts, by calculation. A required version whose entry has not arrived takes its token from its metadata, and from the intents for its
+key in the rest of the journal. Such an intent can belong to a later write of that key. That is the one case in which a dependency is newer than its dependent.
+
+## Wrong guesses
+
+- That the SDK leaves the keys of delete markers URL-encoded. Version 2.59.7 decodes them, and decoding twice lost deletions of keys with a plus sign.
+- That an interceptor sees a copy's `sourceBucket` and `sourceKey`. The client has already folded them into `copySource`.
+- That a listing has every key. MinIO omits `a/b` while `a` exists. Finding those would take a request for each key, so it is a stated limit.
+- That four MinIO nodes can run on loopback. In a container, MinIO waits for each address to resolve to another one, so the tests use one node.
