@@ -18,7 +18,7 @@ Only the options in bold were built.
 | Who verifies a refused wait | The service, through a forwarded file; **the standbys** | They have the key and the verdict. The file could be overwritten (KB275) |
 | A proof without a fingerprint | A loss; a question to the standbys; **nothing** | The first was KB295. A write that depends on it is untracked (rule 22) |
 | An uncompared claim | A flag after 3 s, for which readers wait; **an alert at once** | An alert flags no tracked cut, so it needs no timeout, and the standbys need not pause |
-| The agent of an ended timeline | A comparison with the final marker; **nothing** | The final cut's tracked writes were checked before the fence, and `stranded` compares the disks |
+| The agent of an ended timeline | Nothing; **its tail raises an alert if its journal lacks the final marker** | The first was built, and left untracked writes to a clone unflagged that 2.0.0 had flagged (`agentOfACloneFlagsTheCutsAfterAPromotion`) |
 
 ## Two corrections of the rule
 
@@ -29,6 +29,11 @@ so that case is a documented limit. `SourceLossesTest.acknowledgedBreakWaivesOnl
 
 **"Since the source was known to be intact" must not reach behind an acknowledged divergence.** The first cut of a reseed is untracked. Any old token of the lost generation would therefore flag every cut since the reseed again.
 Its alert starts at the acknowledged cut instead (`alertOfAnAcknowledgedDivergenceConcernsOnlyLaterCuts`).
+
+## Wrong guesses
+
+- An alert's flag replaced the hold of a break whose last closed cut it covered. If the alert began at the first saved cut, nothing was held. A break that a promotion had dropped had the same effect. The seeds found both.
+- A wait raised an alert for any position below the cut's marker. An old disk's own new writes are such positions until its reseed, so the alert now needs the proof's epoch to be saved, unless the timeline has ended.
 
 ## Stored data
 

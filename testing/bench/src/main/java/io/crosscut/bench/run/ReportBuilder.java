@@ -324,7 +324,7 @@ final class ReportBuilder {
       for (String source : applied.listNames(Role.STANDIN)) {
         Optional<HistoryBreak> reported =
             breaks.stream()
-                .filter(candidate -> candidate.source().equals(source))
+                .filter(candidate -> candidate.source().equals(source) && !candidate.isFromCopy())
                 .reduce((earlier, later) -> later.generation() <= savedEpoch ? later : earlier);
         reported.ifPresent(breaks::remove);
         losses.add(

@@ -50,6 +50,12 @@ final class SourceFailureScenarioTest extends Scenario {
   void failingBlobReadBlocksEveryCutWithANewBlobUntilItSucceeds() throws IOException {
     Runnable repair = failures.failCalls("readBlob"::equals);
     system.runUntil("the agent reports the error", this::isFailureReported, TIMEOUT);
+    // The failed read can be of an upload that is never committed, and so blocks no cut.
+    var earlierBlobs = source.getLineage().getContent().listBlobs();
+    system.runUntil(
+        "a further blob is committed",
+        () -> !earlierBlobs.containsAll(source.getLineage().getContent().listBlobs()),
+        TIMEOUT);
     simulation.runFor(Duration.ofSeconds(1));
     int savedBlobCount = countSavedBlobs();
     simulation.runFor(FAULT_DURATION);
