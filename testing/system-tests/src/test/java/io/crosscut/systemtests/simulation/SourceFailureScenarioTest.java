@@ -2,8 +2,10 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.connector.source.BlobReference;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,10 +53,10 @@ final class SourceFailureScenarioTest extends Scenario {
     Runnable repair = failures.failCalls("readBlob"::equals);
     system.runUntil("the agent reports the error", this::isFailureReported, TIMEOUT);
     // The failed read can be of an upload that is never committed, and so blocks no cut.
-    var earlierBlobs = source.getLineage().getContent().listBlobs();
+    List<BlobReference> earlierBlobs = listCommittedBlobs();
     system.runUntil(
         "a further blob is committed",
-        () -> !earlierBlobs.containsAll(source.getLineage().getContent().listBlobs()),
+        () -> !earlierBlobs.containsAll(listCommittedBlobs()),
         TIMEOUT);
     simulation.runFor(Duration.ofSeconds(1));
     int savedBlobCount = countSavedBlobs();
@@ -196,6 +198,14 @@ final class SourceFailureScenarioTest extends Scenario {
     long savedEpoch = system.checker.getSavedEpoch();
     simulation.runFor(FAULT_DURATION);
     assertThat(system.checker.getSavedEpoch()).isEqualTo(savedEpoch);
+  }
+
+  private List<BlobReference> listCommittedBlobs() {
+    try {
+      return source.getLineage().getContent().listBlobs();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private int countSavedBlobs() throws IOException {
