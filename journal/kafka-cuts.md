@@ -12,6 +12,11 @@ record classes moved to another package in 4.x, so the connector ships with one 
 The ends come from ListOffsets, not from a fetch response: after an election only ListOffsets refuses a high watermark that may be lower than the old leader's. Each fetch names the
 last batch's leader epoch, so the broker itself reports a truncated log, even one that has grown again.
 
+Leader epochs alone were a wrong guess. They are unique only while the controllers keep their log: a whole cluster that returns to old disks uses them again. So a position also has its
+last batch's CRC, which every new session compares.
+
+A frozen leader closes no connection. A timeout short enough for the loss window would fail every large fetch, so a waiting call asks the other brokers every 200 ms whether its broker is fenced.
+
 ## Streams
 
 | Option | Result |

@@ -3,6 +3,7 @@ package io.crosscut.kafka;
 import static io.crosscut.kafka.KafkaClients.createProducer;
 import static io.crosscut.kafka.KafkaClients.createTopic;
 import static io.crosscut.kafka.KafkaClients.createTransactionalProducer;
+import static io.crosscut.kafka.KafkaClients.readValues;
 import static io.crosscut.kafka.KafkaClients.sendValues;
 import static io.crosscut.kafka.KafkaClients.waitUntil;
 import static io.crosscut.kafka.restore.CutContents.listValues;
@@ -13,6 +14,8 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.kafka.broker.BrokerConnections;
+import io.crosscut.kafka.broker.ClusterClient;
 import io.crosscut.kafkaclient.KafkaDependencies;
 import io.crosscut.platform.Futures;
 import io.crosscut.servers.kafka.KafkaCluster;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -30,9 +34,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -41,7 +50,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Uses three brokers. The last test downgrades them. */
+/**
+ * Uses three brokers. The first test restores the topic of commit tokens, and the last downgrades
+ * them.
+ */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class KafkaFailoverTest {
   @TempDir static Path clusterDirectory;
@@ -52,7 +64,6 @@ class KafkaFailoverTest {
   @BeforeAll
   static void startBrokers() throws IOException {
     cluster = KafkaCluster.startCluster(clusterDirectory, 3);
-    cluster.createTopic(KafkaDependencies.COMMIT_TOKEN_TOPIC, 1, Map.of());
   }
 
   @AfterAll
@@ -92,7 +103,7 @@ class KafkaFailoverTest {
 
         cluster.getBroker(0).restartBroker();
         waitUntil("all replicas are in sync", () -> isInSync(topic, 3));
-        cluster.getBroker(1).getProcess().pause();
+        requireCallToFrozenBrokerEndsWithItsFencing(1);
         takeCompleteCuts(backup, topic, acknowledged);
         cluster.getBroker(1).getProcess().resume();
         takeCompleteCuts(backup, topic, acknowledged);
@@ -176,6 +187,78 @@ class KafkaFailoverTest {
 
       assertThat(listValues(backup, topic)).containsExactly("committed");
       assertThat(backup.readTokens(start, backup.getMarker()).untrackedCount).isEqualTo(1);
+    }
+  }
+
+  @Test
+  @Order(0)
+  void loadFollowsTheDestinationsLeaders() throws Exception {
+    KafkaCluster production = SharedClusters.getProduction();
+    String topic = createTopic(production, 1);
+    try (TestBackup backup = new TestBackup(directory, production, topic);
+        Producer<String, String> producer =
+            createTransactionalProducer(production, new DependencyContext());
+        Admin admin = cluster.createAdmin();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      for (int index = 0; index < 200; index++) {
+        producer.beginTransaction();
+        sendValues(producer, topic, Integer.toString(index));
+        producer.commitTransaction();
+      }
+      backup.seedSource();
+      KafkaConfig table =
+          TestBackup.createConfig(cluster, new KafkaConfig.RestoreOptions(null, 3, Map.of()));
+      Future<?> load = executor.submit(() -> backup.loadInto(table, backup));
+      TopicPartition partition = new TopicPartition(topic, 0);
+      waitUntil(
+          "the load has begun",
+          () ->
+              load.isDone()
+                  || (admin.listTopics().names().get().contains(topic)
+                      && readEndOffset(admin, partition) > 0));
+      int leaderId =
+          admin
+              .describeTopics(List.of(topic))
+              .allTopicNames()
+              .get()
+              .get(topic)
+              .partitions()
+              .getFirst()
+              .leader()
+              .id();
+      cluster.getBroker(leaderId).restartBroker();
+      load.get();
+
+      assertThat(readValues(cluster, topic)).hasSize(200).isEqualTo(readValues(production, topic));
+    }
+  }
+
+  private static long readEndOffset(Admin admin, TopicPartition partition) throws Exception {
+    try {
+      return admin
+          .listOffsets(Map.of(partition, OffsetSpec.latest()))
+          .partitionResult(partition)
+          .get()
+          .offset();
+    } catch (ExecutionException _) {
+      // Another broker can list the topic before this one does.
+      return 0;
+    }
+  }
+
+  /** Leaves the broker paused. */
+  private static void requireCallToFrozenBrokerEndsWithItsFencing(int nodeId) throws IOException {
+    try (ClusterClient client = new ClusterClient(TestBackup.createConfig(cluster, null))) {
+      Node broker = client.refreshLayout(List.of()).brokersById().get(nodeId);
+      List<BrokerConnections.Call> calls =
+          List.of(new BrokerConnections.Call(broker, MetadataRequest.Builder.allTopics()));
+      cluster.getBroker(nodeId).getProcess().pause();
+      assertThatThrownBy(
+              () ->
+                  client
+                      .getConnections()
+                      .sendToAll(calls, MetadataResponse.class, Duration.ofMinutes(1)))
+          .hasMessageContaining("its cluster has fenced it");
     }
   }
 

@@ -28,6 +28,10 @@ import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.kafka.cut.CutCodec;
+import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.LogPrefix;
+import io.crosscut.kafka.cut.PartitionId;
 import io.crosscut.kafkaclient.KafkaDependencies;
 import io.crosscut.kafkaclient.TrackedConsumer;
 import io.crosscut.kafkaclient.TrackedProducer;
@@ -310,6 +314,30 @@ class KafkaSourceTest {
     assertThatThrownBy(backup::replaceAgent)
         .isInstanceOf(SourceDivergedException.class)
         .hasMessageContaining("the backup is of cluster " + cluster.getClusterId());
+  }
+
+  /** A cluster with old disks can reach a marker's offset again in the same leader epoch. */
+  @Test
+  void otherRecordAtTheSameOffsetAndLeaderEpochHasDiverged() throws Exception {
+    sendValues(producer, topic, "record");
+    CutState state = CutCodec.decodeMarker(backup.proposeMarker());
+    LogPrefix prefix = state.partitions().getLast().prefix();
+    CutState.Partition lost =
+        new CutState.Partition(
+            new PartitionId(topic, 0),
+            new LogPrefix(1, prefix.leaderEpoch(), prefix.checksum() + 1, List.of()),
+            0,
+            0,
+            new TreeMap<>());
+    Marker marker =
+        CutCodec.encodeMarker(
+            1, new CutState(state.clusterId(), state.topics(), List.of(lost), List.of()), 1);
+
+    backup.getSource().reconnect();
+
+    assertThatThrownBy(() -> backup.getSource().placeMarkers(2, 2, marker))
+        .isInstanceOf(SourceDivergedException.class)
+        .hasMessageContaining("has another record at offset 0");
   }
 
   @Test

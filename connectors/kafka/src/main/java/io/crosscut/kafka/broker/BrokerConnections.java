@@ -1,11 +1,14 @@
 package io.crosscut.kafka.broker;
 
 import io.crosscut.kafka.KafkaConfig;
+import io.crosscut.platform.Address;
 import io.crosscut.platform.Futures;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
@@ -26,6 +29,8 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
@@ -41,11 +46,29 @@ public final class BrokerConnections implements Closeable {
   private static final int MAX_IN_FLIGHT_REQUESTS = 5;
   private static final long POLL_TIMEOUT_MS = 50;
 
+  /** How often a call without an answer checks whether the cluster has given up its broker. */
+  private static final Duration FENCING_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  private final List<Node> bootstrapNodes = new ArrayList<>();
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
 
   BrokerConnections(KafkaConfig config) throws IOException {
     client = ClientSettings.createClient(config, this::createNetworkClient);
+    for (Address address : config.bootstrapServers()) {
+      // Negative ids keep these connections apart from those to known brokers.
+      bootstrapNodes.add(new Node(-1 - bootstrapNodes.size(), address.host(), address.port()));
+    }
+  }
+
+  static List<Call> createCalls(Collection<Node> brokers, AbstractRequest.Builder<?> request) {
+    return brokers.stream().map(broker -> new Call(broker, request)).toList();
+  }
+
+  /** Returns the answer of the fastest bootstrap server. */
+  MetadataResponse readMetadata(MetadataRequest.Builder request, Duration timeout)
+      throws IOException {
+    return sendToAny(createCalls(bootstrapNodes, request), MetadataResponse.class, timeout);
   }
 
   /** Sends all {@code calls} concurrently, and returns their responses in the same order. */
@@ -110,6 +133,7 @@ public final class BrokerConnections implements Closeable {
     private final Set<Integer> pendingIndexes = new TreeSet<>();
     private final SortedMap<Integer, AbstractResponse> responses = new TreeMap<>();
     private final List<String> failures = new ArrayList<>();
+    private long checkedAtNanos = startNanos;
 
     Exchange(List<Call> calls, Duration timeout) {
       this.calls = calls;
@@ -128,6 +152,9 @@ public final class BrokerConnections implements Closeable {
           } else if (System.nanoTime() - startNanos > timeout.toNanos()) {
             String problem = "did not answer within " + timeout.toMillis() + " ms";
             List.copyOf(pendingIndexes).forEach(index -> recordFailure(index, problem));
+          } else if (System.nanoTime() - checkedAtNanos > FENCING_CHECK_INTERVAL.toNanos()) {
+            abandonFencedBrokers();
+            checkedAtNanos = System.nanoTime();
           } else {
             advanceCalls();
           }
@@ -138,6 +165,30 @@ public final class BrokerConnections implements Closeable {
           if (!responses.containsKey(index)) {
             client.disconnect(calls.get(index).broker.idString());
           }
+        }
+      }
+    }
+
+    /** A frozen or cut-off broker closes no connection, but the others stop listing it. */
+    private void abandonFencedBrokers() throws InterruptedIOException {
+      if (bootstrapNodes.contains(calls.getFirst().broker)) {
+        return;
+      }
+      Set<Integer> liveIds;
+      try {
+        liveIds =
+            readMetadata(new MetadataRequest.Builder(List.of(), false), FENCING_CHECK_INTERVAL)
+                .brokersById()
+                .keySet();
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException _) {
+        // The calls' own timeout applies.
+        return;
+      }
+      for (int index : List.copyOf(pendingIndexes)) {
+        if (!liveIds.contains(calls.get(index).broker.id())) {
+          recordFailure(index, "does not answer, and its cluster has fenced it");
         }
       }
     }

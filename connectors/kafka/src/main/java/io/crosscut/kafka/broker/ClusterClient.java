@@ -58,18 +58,16 @@ public final class ClusterClient implements Closeable {
     }
   }
 
-  /** Limits a request that a broker answers from memory, and so the wait for a frozen broker. */
+  /** Limits a request that a broker answers from memory. */
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   /** Also covers the first TLS and SASL handshakes of a process. */
   private static final Duration BOOTSTRAP_TIMEOUT = Duration.ofSeconds(10);
 
-  private final KafkaConfig config;
   private final BrokerConnections connections;
   private @Nullable ClusterLayout layout;
 
   public ClusterClient(KafkaConfig config) throws IOException {
-    this.config = config;
     connections = new BrokerConnections(config);
   }
 
@@ -106,11 +104,7 @@ public final class ClusterClient implements Closeable {
     if (known == null || known.listLeaderBrokers().isEmpty()) {
       known =
           ClusterLayout.mergeResponses(
-              List.of(
-                  connections.sendToAny(
-                      createCalls(listBootstrapNodes(), request),
-                      MetadataResponse.class,
-                      BOOTSTRAP_TIMEOUT)));
+              List.of(connections.readMetadata(request, BOOTSTRAP_TIMEOUT)));
     }
     List<Node> leaders = known.listLeaderBrokers();
     layout =
@@ -118,7 +112,9 @@ public final class ClusterClient implements Closeable {
             ? known
             : ClusterLayout.mergeResponses(
                 connections.sendToAll(
-                    createCalls(leaders, request), MetadataResponse.class, REQUEST_TIMEOUT));
+                    BrokerConnections.createCalls(leaders, request),
+                    MetadataResponse.class,
+                    REQUEST_TIMEOUT));
     return layout;
   }
 
@@ -204,18 +200,5 @@ public final class ClusterClient implements Closeable {
   <T extends AbstractResponse> T sendRequest(
       Node broker, AbstractRequest.Builder<?> request, Class<T> responseType) throws IOException {
     return connections.sendToAny(List.of(new Call(broker, request)), responseType, REQUEST_TIMEOUT);
-  }
-
-  static List<Call> createCalls(Collection<Node> brokers, AbstractRequest.Builder<?> request) {
-    return brokers.stream().map(broker -> new Call(broker, request)).toList();
-  }
-
-  /** Negative ids keep these connections apart from those to known brokers. */
-  private List<Node> listBootstrapNodes() {
-    List<Node> nodes = new ArrayList<>();
-    config
-        .bootstrapServers()
-        .forEach(address -> nodes.add(new Node(-1 - nodes.size(), address.host(), address.port())));
-    return nodes;
   }
 }

@@ -80,6 +80,7 @@ public record LogBatch(RecordBatch header, ByteBuffer bytes) {
           new OpenTransaction(
               header.producerId(), header.producerEpoch(), header.baseOffset(), false));
     }
-    return new LogPrefix(header.nextOffset(), header.partitionLeaderEpoch(), transactions);
+    return new LogPrefix(
+        header.nextOffset(), header.partitionLeaderEpoch(), (int) header.checksum(), transactions);
   }
 }

@@ -93,6 +93,35 @@ public final class LogReader {
     var _ = fetchBatches(scans, 1);
   }
 
+  /** Also compares each prefix's last batch, unless retention or compaction has changed it. */
+  public void verifyLastBatches(Map<PartitionId, LogPrefix> prefixes) throws IOException {
+    verifyPrefixes(prefixes);
+    List<LogScan> scans = new ArrayList<>();
+    prefixes.forEach(
+        (partition, prefix) -> {
+          long lastOffset = prefix.endOffset() - 1;
+          LogScan.BatchVisitor visitor =
+              (batch, before) -> {
+                if (!batch.isCompactedSince(lastOffset)
+                    && batch.extendPrefix(before).contradictsPrefix(prefix)) {
+                  throw new SourceDivergedException(
+                      "%s has another record at offset %d than the backup; its cluster has old disks"
+                          .formatted(partition, lastOffset));
+                }
+              };
+          if (prefix.leaderEpoch() != LogPrefix.NO_EPOCH) {
+            scans.add(
+                new LogScan(
+                    partition,
+                    LogPrefix.createAt(lastOffset),
+                    prefix.endOffset(),
+                    LogScan.GapPolicy.SKIP,
+                    visitor));
+          }
+        });
+    readAllBatches(scans);
+  }
+
   /** Fills the cache, and returns whether any of {@code scans} can advance. */
   private boolean fetchBatches(List<LogScan> scans, int maxBytes) throws IOException {
     ClusterLayout layout = client.getLayout();

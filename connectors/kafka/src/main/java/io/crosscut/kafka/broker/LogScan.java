@@ -77,6 +77,6 @@ public final class LogScan {
   }
 
   private void skipTo(long offset) {
-    prefix = new LogPrefix(offset, LogPrefix.NO_EPOCH, prefix.openTransactions());
+    prefix = new LogPrefix(offset, LogPrefix.NO_EPOCH, 0, prefix.openTransactions());
   }
 }

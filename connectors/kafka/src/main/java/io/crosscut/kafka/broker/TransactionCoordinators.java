@@ -39,7 +39,7 @@ public record TransactionCoordinators(ClusterClient client) {
         client
             .getConnections()
             .sendToAll(
-                ClusterClient.createCalls(
+                BrokerConnections.createCalls(
                     brokers,
                     new ListTransactionsRequest.Builder(
                         new ListTransactionsRequestData()

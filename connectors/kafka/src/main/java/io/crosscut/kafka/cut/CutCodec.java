@@ -145,6 +145,7 @@ public final class CutCodec {
     output
         .writeVarLong(prefix.endOffset())
         .writeVarLong(prefix.leaderEpoch() + 1L)
+        .writeVarLong(Integer.toUnsignedLong(prefix.checksum()))
         .writeVarLong(prefix.openTransactions().size());
     for (OpenTransaction open : prefix.openTransactions()) {
       output
@@ -214,6 +215,7 @@ public final class CutCodec {
     private LogPrefix readPrefix() throws CorruptDataException {
       long endOffset = input.readVarLong();
       int leaderEpoch = input.readVarInt() - 1;
+      int checksum = (int) input.readVarLong();
       List<OpenTransaction> transactions = new ArrayList<>();
       for (int count = input.readVarInt(); count > 0; count--) {
         transactions.add(
@@ -223,7 +225,7 @@ public final class CutCodec {
                 endOffset - input.readVarLong(),
                 input.readByte() != 0));
       }
-      return new LogPrefix(endOffset, leaderEpoch, transactions);
+      return new LogPrefix(endOffset, leaderEpoch, checksum, transactions);
     }
 
     private String readText() throws CorruptDataException {

@@ -29,7 +29,7 @@ final class DeltaScans {
   /** Reads about {@code maxBytes} towards {@code end}, and returns whether it has reached it. */
   boolean readToCut(KafkaSession session, CutState end, int maxBytes, StreamVisitor visitor)
       throws IOException {
-    session.requireSameTopics(end);
+    session.requireSameCluster(end);
     Map<PartitionId, Long> endOffsets = new HashMap<>();
     for (int index = 0; index < end.partitions().size(); index++) {
       CutState.Partition partition = end.partitions().get(index);
@@ -76,14 +76,10 @@ final class DeltaScans {
     return isFinished;
   }
 
-  /** Two logs with the same leader epoch at an offset are equal up to it. */
   private static void requireSameHistory(LogPrefix read, CutState.Partition partition)
       throws SourceDivergedException {
     LogPrefix expected = partition.prefix();
-    if (read.endOffset() != expected.endOffset()
-        || (read.leaderEpoch() != expected.leaderEpoch()
-            && read.leaderEpoch() != LogPrefix.NO_EPOCH
-            && expected.leaderEpoch() != LogPrefix.NO_EPOCH)) {
+    if (read.contradictsPrefix(expected)) {
       throw new SourceDivergedException(
           "%s has other records below offset %d than when the marker was placed"
               .formatted(partition.id(), expected.endOffset()));

@@ -38,7 +38,7 @@ final class KafkaCursor implements SourceCursor {
     if (isCaughtUp && System.nanoTime() - polledAtNanos < POLL_INTERVAL.toNanos()) {
       return;
     }
-    session.requireSameTopics(reached);
+    session.requireSameCluster(reached);
     if (isCaughtUp) {
       polledAtNanos = System.nanoTime();
       highWatermarks =

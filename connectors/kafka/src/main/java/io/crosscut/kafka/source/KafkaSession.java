@@ -33,6 +33,7 @@ final class KafkaSession implements Closeable {
   private final LogReader reader;
   private Map<String, SortedMap<String, String>> settingsByTopic = Map.of();
   private long settingsReadAtNanos;
+  private boolean areLogsVerified;
 
   KafkaSession(Supplier<KafkaConfig> config) throws IOException {
     this.config = config;
@@ -60,8 +61,26 @@ final class KafkaSession implements Closeable {
     return client.refreshLayout(topics);
   }
 
-  /** Fails unless the cluster and its topics are still those of {@code state} (rule 17). */
-  void requireSameTopics(CutState state) throws IOException {
+  /**
+   * Fails unless the cluster and its topics are still those of {@code state} (rule 17). The first
+   * call also compares the logs: brokers that return to old disks end every session.
+   */
+  void requireSameCluster(CutState state) throws IOException {
+    if (areLogsVerified) {
+      requireSameTopics(state);
+    } else {
+      verifyLogs(state);
+    }
+  }
+
+  /** Fails unless the cluster has the topics and the records of {@code state} (rule 12). */
+  void verifyLogs(CutState state) throws IOException {
+    requireSameTopics(state);
+    reader.verifyLastBatches(state.indexPrefixes());
+    areLogsVerified = true;
+  }
+
+  private void requireSameTopics(CutState state) throws IOException {
     Set<String> configuredTopics = config.get().listBackedUpTopics();
     for (String topic : state.topics().keySet()) {
       if (!configuredTopics.contains(topic)) {

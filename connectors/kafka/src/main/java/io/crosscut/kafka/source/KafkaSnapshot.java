@@ -118,7 +118,7 @@ final class KafkaSnapshot implements SourceSnapshot {
         if (session == null) {
           session = new KafkaSession(config);
         }
-        session.requireSameTopics(state);
+        session.requireSameCluster(state);
         boolean isFinished = session.getReader().readBatches(List.of(scan), maxBytes);
         prefix = scan.getPrefix();
         return isFinished;

@@ -119,8 +119,7 @@ public final class KafkaSource implements Source, CutClosure, ServerInspection {
   public void verifyMarker(Marker marker) throws IOException {
     CutState state = CutCodec.decodeMarker(marker);
     var _ = getSession().refreshLayout();
-    getSession().requireSameTopics(state);
-    getSession().getReader().verifyPrefixes(state.indexPrefixes());
+    getSession().verifyLogs(state);
   }
 
   @Override

@@ -67,6 +67,7 @@ final class PrefixSet {
                 new LogPrefix(
                     prefix.endOffset(),
                     prefix.leaderEpoch(),
+                    prefix.checksum(),
                     prefix.openTransactions().stream()
                         .map(open -> isCommitted(open) ? open.markCommitted() : open)
                         .toList())));
@@ -76,7 +77,7 @@ final class PrefixSet {
   /** Adds the partitions that were created meanwhile, and reads the end of every log. */
   Map<PartitionId, Long> readHighWatermarks() throws IOException {
     var _ = session.refreshLayout();
-    session.requireSameTopics(base);
+    session.requireSameCluster(base);
     for (PartitionId partition : session.getClient().getLayout().listPartitions()) {
       prefixes.putIfAbsent(partition, LogPrefix.createAt(0));
     }

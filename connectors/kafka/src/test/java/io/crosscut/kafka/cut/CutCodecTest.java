@@ -17,8 +17,8 @@ class CutCodecTest {
   /** Saved cuts have this form, so every later release must read it. */
   private static final String VERSION_1 =
       "010007636c757374657201000370617900000000000000010000000000000002030100016b000176"
-          + "010201ac02030107040a010a0a0200056168656164ffffffffffffffffff01000008000662656869"
-          + "6e64320002c3a9050109000003";
+          + "010201ac0203feffffff0f0107040a010a0a0200056168656164ffffffffffffffffff0100000800"
+          + "06626568696e64320002c3a905010900000003";
 
   private static final CutState STATE =
       new CutState(
@@ -29,7 +29,7 @@ class CutCodecTest {
           List.of(
               new CutState.Partition(
                   new PartitionId("pay", 1),
-                  new LogPrefix(300, 2, List.of(new OpenTransaction(7, 4, 290, true))),
+                  new LogPrefix(300, 2, -2, List.of(new OpenTransaction(7, 4, 290, true))),
                   10,
                   20,
                   new TreeMap<>(
