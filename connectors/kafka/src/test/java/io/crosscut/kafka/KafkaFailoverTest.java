@@ -207,7 +207,8 @@ class KafkaFailoverTest {
       }
       backup.seedSource();
       KafkaConfig table =
-          TestBackup.createConfig(cluster, new KafkaConfig.RestoreOptions(null, 3, Map.of()));
+          TestBackup.createConfig(
+              cluster, new KafkaConfig.RestoreOptions(null, 3, Map.of("min.insync.replicas", "2")));
       Future<?> load = executor.submit(() -> backup.loadInto(table, backup));
       TopicPartition partition = new TopicPartition(topic, 0);
       waitUntil(

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -82,6 +83,19 @@ final class BackupCluster implements Closeable {
   JsonNode runJsonCommand(Object... arguments) throws IOException {
     String output = runCommand(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray());
     return Json.MAPPER.readTree(output.substring(output.indexOf('{')));
+  }
+
+  /** Returns the report of a saved cut that has every write acknowledged before this call. */
+  JsonNode awaitNewCut() throws Exception {
+    Instant requestedAt = Instant.now();
+    JsonNode[] cut = {null};
+    waitUntil(
+        "a cut after " + requestedAt + " is saved",
+        () -> {
+          cut[0] = runJsonCommand("cuts", "show", "latest");
+          return Instant.parse(cut[0].get("next_epoch_opened_at").asString()).isAfter(requestedAt);
+        });
+    return cut[0];
   }
 
   /** Polls {@code condition}, whose {@link IOException} counts as false. */

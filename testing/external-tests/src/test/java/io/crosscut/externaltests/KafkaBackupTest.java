@@ -78,16 +78,16 @@ class KafkaBackupTest {
     backup = resources.add(new BackupCluster(directory, formatTable(production), "bus"));
     backup.waitUntil("the topic is busy", () -> !listAcknowledgements().isEmpty());
     backup.startNodes();
-    awaitNewCut();
+    backup.awaitNewCut();
 
     backup.getAgent("bus").kill();
     try (Admin admin = production.createAdmin()) {
       admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(PARTITION_COUNT))).all().get();
     }
     backup.startAgent("bus");
-    awaitNewCut();
+    backup.awaitNewCut();
     production.getBroker(0).restartBroker();
-    JsonNode cut = awaitNewCut();
+    JsonNode cut = backup.awaitNewCut();
     producer.sendSignal("TERM");
     assertThat(producer.waitForExit(Duration.ofMinutes(2))).isTrue();
     JsonNode cuts = backup.runJsonCommand("cuts", "list");
@@ -163,18 +163,6 @@ class KafkaBackupTest {
         Stream.of(
             "restore", "--cut", cut, "--output", directory.resolve("restored"), "--read-back");
     return backup.runCommand(Stream.concat(arguments, Stream.of(options)).toArray());
-  }
-
-  private JsonNode awaitNewCut() throws Exception {
-    Instant requestedAt = Instant.now();
-    JsonNode[] cut = {null};
-    backup.waitUntil(
-        "a cut after " + requestedAt + " is saved",
-        () -> {
-          cut[0] = backup.runJsonCommand("cuts", "show", "latest");
-          return Instant.parse(cut[0].get("next_epoch_opened_at").asString()).isAfter(requestedAt);
-        });
-    return cut[0];
   }
 
   private ServerProcess startTool(String name, KafkaCluster cluster, String... options)
