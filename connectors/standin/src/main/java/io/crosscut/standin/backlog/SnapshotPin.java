@@ -205,8 +205,11 @@ public final class SnapshotPin implements Closeable {
   @Override
   public void close() throws IOException {
     try (lock) {
-      // First, so that a partly deleted pin is not reopened.
-      disk.delete(directory.resolve(PERSISTED_FILE));
+      // This deletion must be durable first, so that a partly deleted pin is not reopened.
+      if (disk.exists(directory.resolve(PERSISTED_FILE))) {
+        disk.delete(directory.resolve(PERSISTED_FILE));
+        disk.syncDirectory(directory);
+      }
       disk.deleteRecursively(directory);
       disk.delete(getLockFile(directory));
     }
