@@ -58,7 +58,7 @@ final class CutClosure {
     for (WriteProof proof : write.proofs) {
       ExpectedSource source = expected.getSource(timeline, proof.source());
       Write proven = source.findProvenWrite(proof);
-      boolean isAuthentic = proven != null && write.serviceHadKey && proof.mac() != 0;
+      boolean isAuthentic = proven != null && source.isSignedWithKey(proof, write.serviceKeyId);
       isTracked &= isAuthentic || proven == null;
       mayHaveUncheckedProof |= isAuthentic ? isCompacted(source, proven) : proof.fingerprint() != 0;
       if (proven != null && isLost(source, proven)) {

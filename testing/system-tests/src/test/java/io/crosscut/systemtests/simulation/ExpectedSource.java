@@ -60,6 +60,9 @@ final class ExpectedSource {
   /** The last write that each proof of a reply names. The clones share this map. */
   private final Map<LogPosition, Write> provenWrites;
 
+  /** The key that has signed each proof. The clones share this map too. */
+  private final Map<Long, Long> keyIdsByMac;
+
   private Lineage lineage;
   private int breakCount;
   private boolean breakReportAllowed;
@@ -75,11 +78,16 @@ final class ExpectedSource {
   private long acceptedGeneration;
 
   ExpectedSource(String name, int timeline, List<Write> restoredWrites) {
-    this(name, timeline, restoredWrites, new HashMap<>());
+    this(name, timeline, restoredWrites, new HashMap<>(), new HashMap<>());
   }
 
   private ExpectedSource(
-      String name, int timeline, List<Write> restoredWrites, Map<LogPosition, Write> provenWrites) {
+      String name,
+      int timeline,
+      List<Write> restoredWrites,
+      Map<LogPosition, Write> provenWrites,
+      Map<Long, Long> keyIdsByMac) {
+    this.keyIdsByMac = keyIdsByMac;
     this.provenWrites = provenWrites;
     this.name = name;
     this.timeline = timeline;
@@ -96,7 +104,11 @@ final class ExpectedSource {
     int restoredCount = firstLineage.restoredCount;
     ExpectedSource clone =
         new ExpectedSource(
-            name, timeline, firstLineage.writes.subList(0, restoredCount), provenWrites);
+            name,
+            timeline,
+            firstLineage.writes.subList(0, restoredCount),
+            provenWrites,
+            keyIdsByMac);
     clone.firstLineage.writes.addAll(
         firstLineage.writes.subList(restoredCount, firstLineage.writes.size()));
     clone.recordBreak(0);
@@ -267,7 +279,8 @@ final class ExpectedSource {
   }
 
   /** Records which write the service's log ended with when it issued {@code proof}. */
-  void recordProof(WriteProof proof) {
+  void recordProof(WriteProof proof, long keyId) {
+    keyIdsByMac.putIfAbsent(proof.mac(), keyId);
     provenWrites.computeIfAbsent(
         new LogPosition(proof.position(), proof.fingerprint()),
         _ ->
@@ -275,6 +288,10 @@ final class ExpectedSource {
                 .filter(write -> write.position <= proof.position())
                 .findFirst()
                 .orElse(null));
+  }
+
+  boolean isSignedWithKey(WriteProof proof, long keyId) {
+    return proof.mac() != 0 && Long.valueOf(keyId).equals(keyIdsByMac.get(proof.mac()));
   }
 
   /** Returns null if {@code proof} names no write of this timeline, or no service has issued it. */

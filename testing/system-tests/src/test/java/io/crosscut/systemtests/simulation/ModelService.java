@@ -220,6 +220,13 @@ final class ModelService {
     return isServing;
   }
 
+  /** A cluster gets a new key if all coordinators and sources lose their disks. */
+  private long readKeyId() {
+    return control.load(ControlBlock.Field.FIRST_ENFORCED_EPOCH) == 0
+        ? 0
+        : control.load(ControlBlock.Field.EPOCH_SECRET_LOW);
+  }
+
   private HybridTimestamp readClock() {
     boolean isKeyMissing = control.load(ControlBlock.Field.FIRST_ENFORCED_EPOCH) == 0;
     requireTrue(
@@ -289,7 +296,7 @@ final class ModelService {
       return false;
     }
     Write write = pending.write();
-    write.serviceHadKey = control.load(ControlBlock.Field.FIRST_ENFORCED_EPOCH) != 0;
+    write.serviceKeyId = readKeyId();
     if (write.omitsProofs) {
       log.markUntracked(token.epoch());
     }
@@ -333,7 +340,7 @@ final class ModelService {
 
   private Response createResponse(Write write) {
     WriteProof proof = evidence.signProof(log.readProof());
-    history.recordProof(proof);
+    history.recordProof(proof, readKeyId());
     HybridTimestamp clock = readClock();
     // Clients reconnect every few epochs, so that their contexts have to merge proofs.
     return new Response(

@@ -51,8 +51,8 @@ final class Write {
   /** The client had a proof that {@link #proofs} lacks. */
   boolean omitsProofs;
 
-  /** The service had the key that verifies {@link #proofs} when it appended this write. */
-  boolean serviceHadKey;
+  /** Identifies the key with which the service has verified {@link #proofs}; 0 without one. */
+  long serviceKeyId;
 
   /** The client exits after the reply, so it presents no proof to the source. */
   boolean isLastRequest;
