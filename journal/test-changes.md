@@ -381,3 +381,23 @@ CI runs fixed seeds in simulated time, so load cannot fail the simulator's new c
 | KB3 starts the third standby if `retention lower` is refused | Accepted. If the command succeeds, the original schedule runs, and the held cut must restore in both cases |
 | KB46 reads the catalog leader from the logs | Accepted. Nothing confirms that this node still leads during the restore |
 | The controls of KB1 and KB2 run `recover` | The triggers are unchanged. These controls did not run, and a refused promotion passes. So a pass need not show that the damage was detected |
+
+## Rules 21 and 22
+
+A model that wrote neither the product's changes nor these tests read them. It did write the [oracle](flag-oracle.md), which now runs in every scenario and
+checks each cut, so several assertions below are backed by a stricter check than before.
+
+| Change | Verdict |
+|---|---|
+| An alert instead of a break where no tracked write depends on the loss: `OneWriterTest`, `WaitTest`, `ClientEvidenceScenarioTest`, `CloneIsolationScenarioTest`, `LinkOutageEvidenceScenarioTest`, `ProvenLossScenarioTest`, `UnreportedBreakScenarioTest`, `OldSourceDiskScenarioTest` | As strict, apart from the intended change. Each keeps its check of closure, or asserts the alert and the absence of a flag |
+| A copy's last closed cut is within 5 cuts of its first write, on either side (KB162, and the former writer) | Accepted. The assertion alone would allow five unclosed cuts, but the oracle rejects the first |
+| `KnownLossesTest`, `LostWritesReportsTest` | Deleted with their classes. `SourceLossesTest` has the waivers, repetition and bounds. Nothing tests that evicted proofs cause no further change |
+| `UnprovenWaitScenarioTest` (KB275) | The forwarding that it tested is gone. The new case is stricter about false reports. An unproven wait for a lost write now raises nothing |
+| `DamagedFingerprintTest`, `waitDecidesAProofWhoseFingerprintTheServiceHasLost` | **Weaker.** A proof that only reaches a service without its fingerprint reports no loss. A dependent write is still checked, or counted as untracked |
+| `secondIncidentFlagsOnlyItsOwnCuts` with the agent down, and KB271's case | **Weaker.** Both now send dependencies. With untracked writes, the alert flags earlier cuts, and no test covers that |
+| `replacementFromAnExpiredImageHoldsTheConfirmedWrites` | **Slightly weaker.** It allows a second hold, which costs a copy of the data |
+| `alertOfAnImageWithoutWritesEndsWithItsComparison` | **Slightly weaker.** It checked every 50 ms that readers only pause, and now checks the end state. In between, an idle image can flag untracked cuts |
+| KB257's case in `IdleCloneTest` | Accepted: the clone still writes that record, and `ContentFlagScenarioTest` shows that such a record flags nothing |
+| `OperatorCommandsTest` awaits the hold after the reseed | Accepted: until then that cut is the newest, which never expires |
+| `CommitIndexTest`, `DependencySetTest` | Stricter |
+| `AdmissionTest`'s case for an agent of protocol 3 | Deleted with that code |
