@@ -7,7 +7,9 @@ The prototype had shown that a cut must be a prefix of the clients' journal plus
 newer entries, and the closure never ends. Three things make that hard to name. The set is unbounded. A version must not replace a newer one that an earlier cut
 has, although the agent may be new. And a listing must know what the backup lacks.
 
-The options below were compared by reasoning. Only the chosen one was built, and none was timed.
+The options below were compared by reasoning. Only the chosen one was built. In one run of 200 cuts, at 219 puts of 20 KB a second on 32 cores with a load
+average of 59, a proposal took 27 ms at the median and 61 ms at p99, and reading its objects 18 and 47 ms. That is far from the few milliseconds that a round should take.
+A proposal reads the journal and sends a HEAD for each key; doing both as entries arrive is the first thing to try.
 
 ## Where the set lives
 
@@ -60,5 +62,6 @@ key in the rest of the journal. Such an intent can belong to a later write of th
 
 - That the SDK leaves the keys of delete markers URL-encoded. Version 2.59.7 decodes them, and decoding twice lost deletions of keys with a plus sign.
 - That an interceptor sees a copy's `sourceBucket` and `sourceKey`. The client has already folded them into `copySource`.
+- That a quiet batch deletion could look up its delete markers afterwards. They then counted as untracked, so the wrapper asks for the full reply and hides it.
 - That a listing has every key. MinIO omits `a/b` while `a` exists. Finding those would take a request for each key, so it is a stated limit.
 - That four MinIO nodes can run on loopback. In a container, MinIO waits for each address to resolve to another one, so the tests use one node.

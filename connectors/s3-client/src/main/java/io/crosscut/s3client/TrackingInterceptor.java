@@ -58,6 +58,8 @@ final class TrackingInterceptor implements ExecutionInterceptor {
   }
 
   private static final ExecutionAttribute<Call> CALL = new ExecutionAttribute<>("CrosscutCall");
+  private static final ExecutionAttribute<DeleteObjectsResponse> DELETIONS =
+      new ExecutionAttribute<>("CrosscutDeletions");
   private static final String VERSION_HEADER = "x-amz-version-id";
 
   /** The SDK has encoded a copy's source bucket, key and version id before any interceptor runs. */
@@ -119,6 +121,10 @@ final class TrackingInterceptor implements ExecutionInterceptor {
     if (!keys.isEmpty()) {
       recorder.recordIntent(keys);
     }
+    if (request instanceof DeleteObjectsRequest batch && isQuiet(batch)) {
+      // A quiet reply would name no delete markers.
+      return batch.toBuilder().delete(batch.delete().toBuilder().quiet(false).build()).build();
+    }
     return request;
   }
 
@@ -139,6 +145,12 @@ final class TrackingInterceptor implements ExecutionInterceptor {
     if (response instanceof HeadObjectResponse object) {
       recordRead(call, recorder, object.versionId(), object.lastModified());
       return object.toBuilder().metadata(MetadataToken.removeToken(object.metadata())).build();
+    }
+    if (response instanceof DeleteObjectsResponse result) {
+      attributes.putAttribute(DELETIONS, result);
+      return isQuiet((DeleteObjectsRequest) call.request())
+          ? result.toBuilder().deleted(List.of()).build()
+          : result;
     }
     if (response instanceof GetObjectAttributesResponse object) {
       recordRead(call, recorder, object.versionId(), object.lastModified());
@@ -170,8 +182,8 @@ final class TrackingInterceptor implements ExecutionInterceptor {
       if (!page.commonPrefixes().isEmpty()) {
         call.context().recordOmission();
       }
-    } else if (response instanceof DeleteObjectsResponse result) {
-      recordDeletions(call, lookup, result);
+    } else if (response instanceof DeleteObjectsResponse) {
+      recordDeletions(call, lookup, attributes.getAttribute(DELETIONS));
     } else {
       for (String key : listWrittenKeys(call)) {
         Optional<String> versionId = execution.httpResponse().firstMatchingHeader(VERSION_HEADER);
@@ -237,7 +249,11 @@ final class TrackingInterceptor implements ExecutionInterceptor {
     recorder.recordReads(List.of(VersionReference.createReference(key, versionId, lastModified)));
   }
 
-  /** A quiet request's reply names no delete markers, so those are looked up. */
+  private static boolean isQuiet(DeleteObjectsRequest batch) {
+    return batch.delete() != null && Boolean.TRUE.equals(batch.delete().quiet());
+  }
+
+  /** Looks up each key for which the reply names no delete marker. */
   private static void recordDeletions(
       Call call, VersionLookup lookup, DeleteObjectsResponse result) {
     Set<String> remainingKeys = new HashSet<>(listWrittenKeys(call));

@@ -32,6 +32,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectAttributes;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
@@ -129,7 +130,18 @@ class S3TrackerTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"get", "head", "condition", "notModified", "v1", "v2", "versions", "copy"})
+      strings = {
+        "get",
+        "head",
+        "condition",
+        "notModified",
+        "v1",
+        "v2",
+        "versions",
+        "copy",
+        "attributes",
+        "partCopy"
+      })
   void readRevealsAnUntrackedVersion(String operation) throws Exception {
     bucket.putText(bucket.plainClient, key, "new");
     String name = bucket.name;
@@ -153,6 +165,21 @@ class S3TrackerTest {
             case "v1" -> client.listObjects(r -> r.bucket(name).prefix(key));
             case "v2" -> client.listObjectsV2(r -> r.bucket(name).delimiter("/"));
             case "versions" -> client.listObjectVersions(r -> r.bucket(name).prefix(key));
+            case "attributes" ->
+                client.getObjectAttributes(
+                    r -> r.bucket(name).key(key).objectAttributes(ObjectAttributes.OBJECT_SIZE));
+            case "partCopy" -> {
+              String uploadId =
+                  client.createMultipartUpload(r -> r.bucket(name).key("p")).uploadId();
+              client.uploadPartCopy(
+                  r ->
+                      r.sourceBucket(name)
+                          .sourceKey(key)
+                          .destinationBucket(name)
+                          .destinationKey("p")
+                          .uploadId(uploadId)
+                          .partNumber(1));
+            }
             default -> copyObject(client, key, key + ".copy");
           }
         });
@@ -192,6 +219,35 @@ class S3TrackerTest {
     backup.cutDependencies(reader.getToken().dependencies());
 
     assertThat(backup.getTexts()).doesNotContainKey(prefix + 199).containsKey(prefix + 290);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeBatchDeletionIsADependencyAlsoIfItIsQuiet(boolean isQuiet) throws Exception {
+    List<ObjectIdentifier> objects =
+        IntStream.range(0, 210)
+            .mapToObj(number -> ObjectIdentifier.builder().key(key + "-" + number).build())
+            .toList();
+    objects.parallelStream().forEach(object -> putPlain(object.key()));
+    backup.cutAllItems();
+    DependencyContext context = createContext(1);
+    runInContext(
+        context,
+        () ->
+            assertThat(
+                    client
+                        .deleteObjects(
+                            r ->
+                                r.bucket(bucket.name)
+                                    .delete(d -> d.objects(objects).quiet(isQuiet)))
+                        .deleted())
+                .hasSize(isQuiet ? 0 : objects.size()));
+
+    backup.cutDependencies(context.getToken().dependencies());
+
+    assertThat(backup.getTexts().keySet()).noneMatch(name -> name.startsWith(key + "-"));
+    assertThat(backup.dependencies).contains(createRow(1));
+    assertThat(backup.untrackedCount).isZero();
   }
 
   @Test
