@@ -15,12 +15,17 @@ public final class AgentProcess {
   /** See {@link HostIdentity#macAddresses}. */
   final List<String> macAddresses;
 
-  public boolean elected;
+  /** {@link ElectionState#isElected}, for the connections. Only {@link WriterVoting} sets it. */
+  boolean elected;
 
   public AgentProcess(long id, String location, List<String> macAddresses) {
     this.id = id;
     this.macAddresses = macAddresses;
     this.location = location;
+  }
+
+  public boolean isElected() {
+    return elected;
   }
 
   public static String formatLocation(

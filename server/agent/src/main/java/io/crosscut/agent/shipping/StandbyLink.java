@@ -127,7 +127,7 @@ public final class StandbyLink {
    * ballots, but not its control connection, so a new data connection waits for an acknowledgement.
    */
   boolean isWritable() {
-    return process.elected
+    return process.isElected()
         && acknowledgement != null
         && !hasUnconfirmedConnection
         && (ballot.isGranted() || acknowledgement.sequence().isBase());

@@ -10,7 +10,6 @@ import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.UnclosedCuts;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -74,12 +73,6 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       @Nullable UnreportedBreak unreportedBreak,
       @Nullable JournalEnd journalEnd,
       @Nullable WriterHost host) {
-    /** The greatest candidate gets a free vote. */
-    public static final Comparator<Candidate> ORDER =
-        Comparator.comparing(Candidate::priority)
-            .thenComparing(Candidate::elected)
-            .thenComparingLong(Candidate::processId);
-
     public List<Position> listTailPositions() {
       return tail == null ? List.of() : tail.positions();
     }

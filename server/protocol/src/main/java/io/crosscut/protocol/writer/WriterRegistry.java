@@ -147,7 +147,7 @@ public final class WriterRegistry {
       grantee =
           claimants.stream()
               .filter(member -> member.isRunning() && member.getPriority() != Priority.REFUSED)
-              .max(Comparator.comparing(Member::getCandidate, Candidate.ORDER))
+              .max(Comparator.comparing(member -> CandidateRank.of(member.getCandidate())))
               .orElse(null);
       if (grantee != null) {
         lastGrantee = grantee;
