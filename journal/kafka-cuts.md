@@ -59,6 +59,12 @@ replays that log, and puts the result into the marker, as it does with settings.
 that log, which precedes every proposal of this cut. A deletion of records waits one cut for the same reason. A dependency on a commit takes that commit alone, because a prefix would bring
 other groups' commits.
 
+## On a running cluster
+
+`PaymentClosureTest` writes a row and then a message, and a consumer stores the message's offset in another row before it commits that offset. Twenty cuts taken at arbitrary times all restored
+without a dangling reference, but such a sample can miss a broken extension. The test now pauses each agent for a second, so that one proposal is far later than the other. With `extendMarker`
+disabled, it fails.
+
 ## Time of a closure round
 
 One broker with 64 partitions, 300-byte records, four producers with one shared context, and 100 rounds after 50 of warm-up. One run, on 32 cores at a load average of 20.
