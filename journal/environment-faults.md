@@ -13,3 +13,11 @@
 The address rotation is kept for each host and port. With one for each name, a stopped server would keep changing the address of its neighbours.
 
 The timer changed the simulator's schedule, and exposed a fault of its checker: a read that overlaps a promotion with `--accept-loss-after` may still return the dropped cuts.
+
+## The control block
+
+Emptying all of `/dev/shm` on a running cluster showed a second case of the same kind: no cut was saved until every service was restarted. The service now copies its block into a new file, switches to it, and then links
+the name. An agent checks its block's inode after the stores for a marker, so every store that a marker relies on precedes the deletion and is copied. A lock around each access was rejected, because a preempted holder
+would stall a write (P5). Instead an access that overlaps the copy is repeated. `DeletedControlBlockTest` covers both.
+
+A standby's witnessed markers are in `/dev/shm` too, and rely on being lost together with the continuity record. So they are written again first, and the record waits for their file.

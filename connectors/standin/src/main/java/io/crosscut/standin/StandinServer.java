@@ -47,6 +47,7 @@ public final class StandinServer implements Closeable {
   private static final long ADMISSION_INTERVAL_MS = 20;
   private static final long EVIDENCE_INTERVAL_MS = 100;
   private static final long EPOCH_KEY_INTERVAL_MS = 100;
+  private static final long CONTROL_BLOCK_INTERVAL_MS = 500;
   private static final long PACER_INTERVAL_MS = 50;
   private static final long TRIM_INTERVAL_MS = 100;
   private static final long COLLECTOR_INTERVAL_MS = 1000;
@@ -131,6 +132,10 @@ public final class StandinServer implements Closeable {
     Closeable _ = resources.add(() -> storedKey.storeKey(log.findEpochKey()));
     startTask(
         "standin-epoch-key", EPOCH_KEY_INTERVAL_MS, () -> storedKey.storeKey(log.findEpochKey()));
+    startTask(
+        "standin-control-block",
+        CONTROL_BLOCK_INTERVAL_MS,
+        log.getControlBlock()::repairDeletedName);
     WritePacer pacer = resources.add(new WritePacer(store));
     startTask("standin-pacer", PACER_INTERVAL_MS, pacer::updateRate);
     startTask(

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +84,27 @@ class ContinuityRecordTest {
 
     assertThat(isProven(disk, RECORDED_COUNTER + 1)).isTrue();
     assertThat(isProven(disk, RECORDED_COUNTER)).isFalse();
+  }
+
+  @Test
+  void deletedRecordIsWrittenAgainOnlyAfterItsCompanion() throws IOException {
+    Path sharedMemory = Path.of("/dev/shm");
+    Path companion = DIRECTORY.resolve("companion");
+    Platform direct =
+        new Platform(
+            platform.clock(), platform.loop(), platform.network(), disk, platform.random());
+    try (ContinuityRecord record =
+        new ContinuityRecord(direct, "node", DIRECTORY, RECORDED_COUNTER, List.of(companion))) {
+      record.recordCounter(RECORDED_COUNTER);
+      disk.delete(sharedMemory.resolve(disk.listNames(sharedMemory).getFirst()));
+
+      simulation.runFor(Duration.ofSeconds(3));
+      assertThat(disk.listNames(sharedMemory)).isEmpty();
+      disk.openForWriting(companion).close();
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(isProven(disk, RECORDED_COUNTER)).isTrue();
   }
 
   private boolean isProven(Disk view, long storedCounter) throws IOException {

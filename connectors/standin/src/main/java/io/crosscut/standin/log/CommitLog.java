@@ -446,7 +446,7 @@ public final class CommitLog implements Closeable {
     control.store(Field.HEARTBEAT_NANOS, clock.getMonotonicNanos());
   }
 
-  ControlBlock getControlBlock() {
+  public ControlBlock getControlBlock() {
     return control;
   }
 

@@ -92,4 +92,11 @@ public interface ControlBlock {
 
   /** Returns false if the block's name was deleted or now refers to another block. */
   boolean isCurrent() throws IOException;
+
+  /**
+   * Gives a block whose name was deleted that name again, with all its fields. Only the service may
+   * call it, periodically and from one thread. The agent's instance is not current afterwards, and
+   * it opens another.
+   */
+  default void repairDeletedName() throws IOException {}
 }

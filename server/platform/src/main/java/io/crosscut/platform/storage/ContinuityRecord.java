@@ -13,6 +13,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,20 +39,31 @@ public final class ContinuityRecord implements Closeable {
   private final UUID bootId;
   private final Path tokenPath;
   private final Path recordPath;
+  private final List<Path> companionPaths;
   private final boolean diskCurrent;
   private final long token;
   private boolean started;
   private @Nullable DiskFile recordFile;
   private long recordedCounter = -1;
 
+  /** Creates a record that proves only {@code directory}. */
+  public ContinuityRecord(Platform platform, String key, Path directory, long storedCounter)
+      throws IOException {
+    this(platform, key, directory, storedCounter, List.of());
+  }
+
   /**
    * Compares {@code storedCounter}, the value in the locked {@code directory}, with the record.
    *
    * @param key names the record. It must not depend on {@code directory}, so that a node's new
    *     directory ends the proof of its previous one
+   * @param companionPaths files in shared memory that a proven node must have too. A deleted record
+   *     is written again only after them
    */
-  public ContinuityRecord(Platform platform, String key, Path directory, long storedCounter)
+  public ContinuityRecord(
+      Platform platform, String key, Path directory, long storedCounter, List<Path> companionPaths)
       throws IOException {
+    this.companionPaths = companionPaths;
     disk = platform.disk();
     bootId = platform.clock().getBootId();
     tokenPath = directory.resolve("continuity");
@@ -80,7 +92,10 @@ public final class ContinuityRecord implements Closeable {
 
   /** Returns whether it has written the record. After a failure the next call tries again. */
   private synchronized boolean repairDeletedRecord() throws IOException {
-    if (recordFile == null || recordedCounter < 0 || disk.exists(recordPath)) {
+    if (recordFile == null
+        || recordedCounter < 0
+        || disk.exists(recordPath)
+        || !companionPaths.stream().allMatch(disk::exists)) {
       return false;
     }
     try {

@@ -149,7 +149,8 @@ public final class StoreWriter {
             platform,
             ContinuityKeys.getStoreKey(clusterId, self),
             layout.getDeltaDirectory(),
-            deltaStore.getEndPosition());
+            deltaStore.getEndPosition(),
+            List.of(WitnessedMarkers.getPath(ContinuityKeys.getStoreKey(clusterId, self))));
     diskCurrent = continuity.isDiskCurrent() && !needsBothPeers;
     view = durableState.view();
     retention = durableState.getRetention();

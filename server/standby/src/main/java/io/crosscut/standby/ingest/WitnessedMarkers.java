@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.codec.Hashes;
+import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.storage.ContinuityRecord;
 import io.crosscut.platform.storage.FileFormat;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
@@ -45,6 +46,7 @@ public final class WitnessedMarkers {
 
   private record Slot(long offset, NewestMarker marker) {}
 
+  private final Disk disk;
   private final Path path;
   private final Map<SourceId, Slot> slots = new HashMap<>();
   private @Nullable DiskFile file;
@@ -56,9 +58,8 @@ public final class WitnessedMarkers {
    * @param isDiskCurrent if false, the file may be that of another backup, and is emptied
    */
   public WitnessedMarkers(Disk disk, String key, boolean isDiskCurrent) {
-    path =
-        SHARED_MEMORY_DIRECTORY.resolve(
-            "crosscut.markers." + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
+    this.disk = disk;
+    path = getPath(key);
     try {
       disk.createDirectories(SHARED_MEMORY_DIRECTORY);
       file = disk.openForWriting(path);
@@ -68,6 +69,28 @@ public final class WitnessedMarkers {
         file.truncate(0);
         file.write(FORMAT.encodeHeader(), 0);
       }
+    } catch (IOException e) {
+      logFailure(e);
+    }
+  }
+
+  static Path getPath(String key) {
+    return SHARED_MEMORY_DIRECTORY.resolve(
+        "crosscut.markers." + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
+  }
+
+  /** Writes the file again if it was deleted. The {@link ContinuityRecord} waits for that. */
+  public void repairDeletedFile() {
+    if (file == null || disk.exists(path)) {
+      return;
+    }
+    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(endOffset)).put(FORMAT.encodeHeader());
+    slots.forEach(
+        (id, slot) -> content.position((int) slot.offset()).put(encodeSlot(id, slot.marker())));
+    try {
+      AtomicFiles.replace(disk, path, content.clear());
+      file.close();
+      file = disk.openForWriting(path);
     } catch (IOException e) {
       logFailure(e);
     }
@@ -97,6 +120,7 @@ public final class WitnessedMarkers {
     long offset = previousSlot == null ? endOffset : previousSlot.offset();
     endOffset = Math.max(endOffset, offset + SLOT_BYTES);
     slots.put(id, new Slot(offset, newest));
+    repairDeletedFile();
     try {
       if (file != null) {
         file.write(encodeSlot(id, newest), offset);
