@@ -21,3 +21,6 @@ preceding timeline. `movedOutputOfAnotherPromotionIsRefused` fails without it; i
 The expected failure is `directoryThatWasMovedIntoALaterOutputIsRefused`.
 
 **Cost.** A promoted directory of an earlier build that was moved beside an outdated `crosscut.toml`, and never backed up, starts only once that file is removed. An earlier build cannot read a file with `restore_id`.
+
+**Fixed on 2027-01-10.** The file beside the directory and the timeline of its cut are no proof, so both rules are removed. A promoted directory with no timeline, no `restore_id` and no marker is refused until
+`crosscut adopt` binds it. Only builds before 2.0.0 wrote such directories. `directoryThatWasMovedIntoALaterOutputIsRefused` passes, and `movedOutputOfThisPromotionStarts` now needs the adoption first.

@@ -19,3 +19,7 @@ empty and its file lacks the key.
 connector shows only its present state, and positions that need not be related to the old timeline's. Its service need not run during `promote`, so that command can record none. Take two
 executions with a trimmed log: in one the promoted rows are deleted and row X is written, and in the other X is written to an empty disk. Every call can return the same in both. So the backup
 must accept both, or flag every promotion of such a connector. Only the connector can tell them apart, which is what `TopologyBinding` is for.
+
+**Fixed on 2027-01-10.** What the connector cannot tell, an operator states. A promoted source with data and without `TopologyBinding` gets no marker until `crosscut adopt` has created a file in its agent's directory,
+and status names that command. `reseed` and `acknowledge` would have needed no new command, but flag the cuts of every such promotion. A configuration key would be copied to other hosts and later promotions.
+The cost is one step in each failover of such a connector, during which no cut is saved. `promotedSourceWithOtherDataAndWithoutTopologyBindingGetsNoMarker` passes, and `ExternalConnectorTest` runs the command.

@@ -16,6 +16,7 @@ import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.DirectoryOrigin;
 import io.crosscut.standin.store.RestoredStore;
 import io.crosscut.standin.store.StateStore;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a locked data directory from being served on a timeline to which it does not belong, in the
  * cases that its identity does not decide: it is empty, or its identity has no timeline.
  */
-final class TimelineGuard {
+public final class TimelineGuard {
   private static final Logger LOGGER = LoggerFactory.getLogger(TimelineGuard.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
@@ -41,6 +42,7 @@ final class TimelineGuard {
 
   private final DataDirectory.Identity identity;
   private final Optional<AgentConfig> agent;
+  private final boolean hasRestoreId;
   private boolean isBound;
 
   TimelineGuard(ClusterConfig config, StandinConfig standin, Disk disk) throws IOException {
@@ -49,7 +51,26 @@ final class TimelineGuard {
     outputConfigFile = directory.resolveSibling(ConfigFiles.FILE_NAME);
     identity = standin.getIdentity(config);
     agent = config.findAgentOf(standin.name());
+    hasRestoreId = standin.restoreId() != null;
     isBound = DataDirectory.hasTimeline(disk, directory);
+  }
+
+  /**
+   * Binds the directory of a stopped stand-in to the configured timeline, on an operator's word.
+   *
+   * @throws UsageException if it is no restored directory of that stand-in, or of another timeline
+   */
+  public static void adoptDirectory(ClusterConfig config, StandinConfig standin, Disk disk)
+      throws IOException {
+    Path directory = standin.dataDirectory();
+    if (!DirectoryOrigin.isRestored(disk, directory)) {
+      throw new UsageException(
+          "data_directory %s is not the output of a promotion; give '%s' its promoted directory"
+              .formatted(directory, standin.name()));
+    }
+    try (Closeable _ = DataDirectory.lock(disk, directory, standin.getIdentity(config))) {
+      DataDirectory.writeIdentity(disk, directory, standin.getIdentity(config));
+    }
   }
 
   /**
@@ -85,35 +106,30 @@ final class TimelineGuard {
   }
 
   /**
-   * Throws a {@link UsageException} if the directory has no markers, and its location or its cut
-   * indicates another promotion. Call it before publishing the log, which an agent reads without
-   * the server.
+   * Throws a {@link UsageException} if a promoted directory has neither a timeline, a {@code
+   * restore_id} nor a marker that its agent can compare with the backup. Its location and its cut
+   * prove nothing, because two promotions can have one cut. Call it before publishing the log,
+   * which an agent reads without the server.
    */
   void checkOutputTimeline(StateStore store) throws IOException {
     if (isBound
+        || hasRestoreId
+        || identity.timeline() == 1
         || !DirectoryOrigin.isRestored(disk, directory)
         || DirectoryOrigin.readPlacedEpoch(disk, directory) > 0
         || (agent.isPresent() && hasMarkerOfAgent(agent.get().dataDirectory()))) {
       return;
     }
-    Optional<Integer> adjacentTimeline = readOutputTimeline();
-    int cutTimeline = findCutTimeline(store).orElse(identity.timeline() - 1);
-    if (adjacentTimeline.isEmpty()
-        && identity.timeline() > 1
-        && cutTimeline != identity.timeline() - 1) {
-      throw new UsageException(
-          "data_directory %s has a cut of timeline %d, so it may be the output of another promotion than that to timeline %d; give '%s' the output of that promotion or, if this is it, copy that output's configuration to %s"
-              .formatted(
-                  directory, cutTimeline, identity.timeline(), identity.name(), outputConfigFile));
-    }
-    int outputTimeline = adjacentTimeline.orElse(identity.timeline());
-    if (outputTimeline != identity.timeline()) {
-      throw new UsageException(
-          DataDirectory.describeOtherTimeline(
-                  directory, identity.withTimeline(outputTimeline), identity.timeline())
-              + "; if that directory was moved here, remove the outdated "
-              + outputConfigFile);
-    }
+    throw new UsageException(
+        ("data_directory %s%s cannot prove that it is the output of the promotion to timeline %d;"
+                + " give '%s' that output or, if this is it, run 'crosscut adopt --source %4$s'")
+            .formatted(
+                directory,
+                findCutTimeline(store)
+                    .map(timeline -> ", which has a cut of timeline " + timeline + ",")
+                    .orElse(""),
+                identity.timeline(),
+                identity.name()));
   }
 
   /** Blocks while the directory may be that of an ended timeline, and its agent can decide that. */

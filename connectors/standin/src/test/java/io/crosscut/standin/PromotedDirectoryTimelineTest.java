@@ -110,7 +110,7 @@ final class PromotedDirectoryTimelineTest {
 
     assertThatThrownBy(() -> cluster.startServers(NAME))
         .isInstanceOf(UsageException.class)
-        .hasMessageContaining("belongs to timeline 2, but the configuration has timeline 3");
+        .hasMessageContaining("cannot prove that it is the output of the promotion to timeline 3");
     try (StandinSource source =
         new StandinConnector()
             .createSource(() -> configWithAgents, NAME, cluster.clock, cluster.disk)) {
@@ -165,16 +165,29 @@ final class PromotedDirectoryTimelineTest {
         .hasMessageContaining("has a cut of timeline 1");
   }
 
+  /** The promotion to timeline 4 can have the same cut. */
   @Test
-  void movedOutputOfThisPromotionStarts() throws IOException {
+  void movedOutputOfThisPromotionStartsOnlyAfterItsAdoption() throws IOException {
     createPromotedDirectory(ANY_TIMELINE);
     writeRestoredCut(TIMELINE - 1);
+    assertThatThrownBy(() -> startPromotedSource(50))
+        .hasMessageContaining("crosscut adopt --source db-0");
+
+    adoptDirectory();
 
     assertThatCode(() -> startPromotedSource(50)).doesNotThrowAnyException();
   }
 
   @Test
-  @KnownBug(ids = "KB195", failure = "error for the output of another promotion")
+  void directoryOfAnotherTimelineOrOfNoPromotionIsNotAdopted() throws IOException {
+    assertThatThrownBy(this::adoptDirectory).hasMessageContaining("not the output of a promotion");
+
+    createPromotedDirectory(TIMELINE - 1);
+
+    assertThatThrownBy(this::adoptDirectory).hasMessageContaining("belongs to timeline 2");
+  }
+
+  @Test
   void directoryThatWasMovedIntoALaterOutputIsRefused() throws IOException {
     createPromotedDirectory(ANY_TIMELINE);
     writeRestoredCut(1);
@@ -183,6 +196,11 @@ final class PromotedDirectoryTimelineTest {
     assertThat(catchThrowable(() -> startPromotedSource(50)))
         .as("error for the output of another promotion")
         .isNotNull();
+  }
+
+  private void adoptDirectory() throws IOException {
+    TimelineGuard.adoptDirectory(
+        cluster.config, cluster.config.getSource(NAME, StandinConfig.class), cluster.disk);
   }
 
   private void writeRestoredCut(int cutTimeline) throws IOException {
@@ -205,11 +223,15 @@ final class PromotedDirectoryTimelineTest {
     CommitLog.adoptRestoredDirectory(cluster.disk, standin.dataDirectory(), 2);
   }
 
-  /** Leaves the server stopped. */
+  /** Leaves the server stopped, and the identity unchanged, as a build of protocol 3 does. */
   private Marker placeMarker() throws IOException {
     cluster.updateConfig(configWithoutAgents);
+    Path dataDirectory = cluster.getDirectory(NAME);
+    var identity = DataDirectory.readIdentity(cluster.disk, dataDirectory).orElseThrow();
+    adoptDirectory();
     Marker marker = cluster.startServers(NAME).openSource(NAME).placeMarker(PLACED_EPOCH, null);
     cluster.stopServer(NAME);
+    DataDirectory.writeIdentity(cluster.disk, dataDirectory, identity);
     cluster.updateConfig(configWithAgents);
     return marker;
   }

@@ -13,6 +13,7 @@ import io.crosscut.agent.marker.MarkerWriter;
 import io.crosscut.agent.shipping.DamagedBlobs;
 import io.crosscut.agent.shipping.FrameSender;
 import io.crosscut.agent.shipping.ReplicaGroups;
+import io.crosscut.agent.source.AdoptionFile;
 import io.crosscut.agent.source.ClosureAdapter;
 import io.crosscut.agent.source.SealController;
 import io.crosscut.agent.source.SourceAccess;
@@ -68,7 +69,10 @@ final class ActiveAgent implements EpochFeed.Listener {
     startedWithEmptyJournal = context.journal().getLastEpoch() == 0;
     // The journal's markers expose any later loss.
     if (startedWithEmptyJournal && !requireNonNullElse(self.promotedEmpty(), false)) {
-      context.source().enablePromotedDataCheck();
+      context
+          .source()
+          .enablePromotedDataCheck(
+              new AdoptionFile(context.platform().disk(), context.config(), self));
     }
     seal = new SealController(context, groups);
     EvidenceSender.startSender(context, groups);

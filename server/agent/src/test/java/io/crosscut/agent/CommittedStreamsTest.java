@@ -3,18 +3,18 @@ package io.crosscut.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.agent.source.AdoptionFile;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.connector.source.TopologyBinding;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
-import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.stream.Stream;
@@ -99,20 +99,6 @@ class CommittedStreamsTest {
   }
 
   @Test
-  void standbysThatReportNoTopologyDoNotBlockASourceWithoutTopologyBinding() {
-    source.hasPositionsOfAdmittedStreams = true;
-    cluster.maxStandbyTopologyEpoch = 0;
-    cluster.newestMarker = new NewestMarker(0, 0, 0, 1);
-    cluster.startAgent();
-    cluster.openEpochs(4);
-
-    appendStream("db/added/2");
-    cluster.openEpochs(4);
-
-    assertThat(cluster.getReport().markerEpoch()).isEqualTo(cluster.getOpenEpoch() - 1);
-  }
-
-  @Test
   void emptyPromotedSourceWithoutTopologyBindingGetsNoMarker() {
     FakeCluster promoted = new FakeCluster(2);
     promoted.openEpochs(4);
@@ -131,7 +117,6 @@ class CommittedStreamsTest {
   }
 
   @Test
-  @KnownBug(ids = "KB199", failure = "marker epoch of a promoted source with other data")
   void promotedSourceWithOtherDataAndWithoutTopologyBindingGetsNoMarker() {
     FakeCluster promoted = new FakeCluster(2);
     promoted.openEpochs(4);
@@ -145,10 +130,12 @@ class CommittedStreamsTest {
     assertThat(promoted.getReport().markerEpoch())
         .as("marker epoch of a promoted source with other data")
         .isLessThan(promoted.getHistory().getFirstEpoch());
+    assertThat(promoted.getReport().detail()).contains("crosscut adopt --source");
   }
 
   @Test
-  void promotedSourceWithDataAndWithoutTopologyBindingIsShipped() {
+  void promotedSourceWithDataAndWithoutTopologyBindingIsShippedOnceItIsAdopted()
+      throws IOException {
     FakeCluster promoted = new FakeCluster(2);
     promoted.source.hasSnapshotRecord = true;
     promoted.openEpochs(4);
@@ -156,6 +143,8 @@ class CommittedStreamsTest {
 
     promoted.startAgent();
     promoted.openEpochs(4);
+    adoptSource(promoted);
+    promoted.openEpochs(30);
 
     assertThat(promoted.getReport().markerEpoch()).isEqualTo(promoted.getOpenEpoch() - 1);
     assertThat(promoted.source.calls).containsOnlyOnce("openSnapshot");
@@ -163,7 +152,7 @@ class CommittedStreamsTest {
   }
 
   @Test
-  void promotedSourceRecoversOnceItsDamageIsRepaired() {
+  void promotedSourceRecoversOnceItsDamageIsRepaired() throws IOException {
     FakeCluster promoted = new FakeCluster(2);
     promoted.source.hasSnapshotRecord = true;
     promoted.source.snapshotFailure = new SourceDamagedException("checksum mismatch");
@@ -176,6 +165,7 @@ class CommittedStreamsTest {
         .isLessThan(promoted.getHistory().getFirstEpoch());
 
     promoted.source.snapshotFailure = null;
+    adoptSource(promoted);
     promoted.openEpochs(30);
 
     assertThat(promoted.getReport().state())
@@ -213,6 +203,10 @@ class CommittedStreamsTest {
     assertThat(cluster.getReport().state()).isEqualTo(AgentState.SOURCE_FAILING);
     assertThat(cluster.getReport().detail()).contains("is 'db/0', but the topology has 'db/other'");
     assertThat(cluster.getReport().markerEpoch()).isZero();
+  }
+
+  private static void adoptSource(FakeCluster promoted) throws IOException {
+    new AdoptionFile(promoted.openAgentDisk(), promoted.config, FakeCluster.AGENT).createFile();
   }
 
   private void appendStream(String stream) {

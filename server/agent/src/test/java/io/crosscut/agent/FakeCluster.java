@@ -83,7 +83,7 @@ public final class FakeCluster {
   /** What the agent gets instead of {@link #source}, if it is set. */
   @Nullable Source decoratedSource;
 
-  private final ClusterConfig config;
+  final ClusterConfig config;
   private final Simulation simulation = new Simulation(1);
   private final List<EpochRecord> records = new ArrayList<>();
   private final List<Connection> subscriptions = new ArrayList<>();

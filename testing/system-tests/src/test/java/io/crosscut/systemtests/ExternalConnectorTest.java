@@ -180,6 +180,25 @@ class ExternalConnectorTest {
         () -> runCommand("status", "--max-age", "1h").exitCode() == 0);
   }
 
+  @Test
+  void promotedSourceIsBackedUpOnlyAfterItsAdoption() throws Exception {
+    Files.writeString(logFile, "first\n");
+    startCluster();
+    awaitSavedLines(1);
+    Path promoted = directory.resolve("promoted");
+    runCommand("promote", "--output", promoted).requireSuccess();
+    startPromotedBackup(promoted);
+    CrosscutProcess.waitUntil(
+        "status asks for the adoption",
+        () -> runCommand("status").output().contains("crosscut adopt --source notes"));
+    Files.writeString(promoted.resolve("notes.txt"), "second\n", StandardOpenOption.APPEND);
+    assertThat(runCommand("cuts", "show", "latest").errorOutput()).contains("no cut of timeline 2");
+
+    runCommand("adopt", "--source", "notes").requireSuccess();
+
+    awaitSavedLines(2);
+  }
+
   private void startCluster() throws Exception {
     runCommand("certificates", "issue").requireSuccess();
     for (int index = 0; index < 3; index++) {

@@ -60,6 +60,7 @@ public final class Main {
           VerifyCommand.class,
           FollowCommand.class,
           PromoteCommand.class,
+          AdoptCommand.class,
           RecoverCommand.class,
           StrandedCommand.class,
           DrillCommand.class,

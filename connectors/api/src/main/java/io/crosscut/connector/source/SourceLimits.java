@@ -16,8 +16,7 @@ public final class SourceLimits {
       effects.add("LossEvidence, so a rollback of its data can leave unclosed cuts unflagged");
     }
     if (!(source instanceof TopologyBinding)) {
-      effects.add(
-          "TopologyBinding, so after a promotion other data can pass for its promoted data");
+      effects.add("TopologyBinding, so after a promotion no cut is saved before 'crosscut adopt'");
     }
     return effects.stream()
         .map(effect -> "the connector of source '" + sourceName + "' lacks " + effect)

@@ -8,16 +8,19 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Requires that a promoted source has data, if its connector cannot tell the origin of that data.
- * Only the source thread uses it.
+ * Keeps a promoted source out of the backup if its connector cannot tell the origin of its data. An
+ * empty one has lost the promoted data, and any other needs an operator's adoption. Only the source
+ * thread uses it.
  */
 final class PromotedDataCheck {
   private final Worker.Task<SourceSnapshot> snapshotOpener;
+  private final AdoptionFile adoption;
 
   /** The first result is kept, because later writes do not bring back the promoted data. */
   private @Nullable Boolean isEmpty;
 
-  PromotedDataCheck(Worker.Task<SourceSnapshot> snapshotOpener) {
+  PromotedDataCheck(Worker.Task<SourceSnapshot> snapshotOpener, AdoptionFile adoption) {
+    this.adoption = adoption;
     this.snapshotOpener = snapshotOpener;
   }
 
@@ -30,6 +33,7 @@ final class PromotedDataCheck {
           "the source is empty, so it lacks the data that 'crosscut promote' has written for this"
               + " timeline; put that data back before 'crosscut reseed'");
     }
+    adoption.requireFile();
   }
 
   private int countFirstRecords() throws IOException {

@@ -86,12 +86,12 @@ public final class SourceAdapter {
   }
 
   /**
-   * Makes a source without {@link TopologyBinding} diverge if it requires promoted data, and has
-   * neither data nor a marker. Any thread may call this.
+   * Applies {@link PromotedDataCheck} to a source without {@link TopologyBinding}, while it
+   * requires promoted data and has no marker. Any thread may call this.
    */
-  public void enablePromotedDataCheck() {
+  public void enablePromotedDataCheck(AdoptionFile adoption) {
     if (!(source instanceof TopologyBinding)) {
-      promotedDataCheck = new PromotedDataCheck(this::openUncheckedSnapshot);
+      promotedDataCheck = new PromotedDataCheck(this::openUncheckedSnapshot, adoption);
     }
   }
 

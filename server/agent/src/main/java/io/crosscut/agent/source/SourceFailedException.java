@@ -7,4 +7,8 @@ public final class SourceFailedException extends IOException {
   SourceFailedException(String operation, Exception cause) {
     super("cannot " + operation + ": " + cause, cause);
   }
+
+  SourceFailedException(String message) {
+    super(message);
+  }
 }
