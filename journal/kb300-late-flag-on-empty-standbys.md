@@ -1,4 +1,4 @@
-# KB300: a late flag does not reach empty standbys (partly fixed)
+# KB300: a late flag does not reach empty standbys
 
 **Found by** an independent test of the operator's procedures.
 
@@ -12,7 +12,8 @@
 
 **Cost.** A repeated `promote` also restores a key that an operator has removed.
 
-**Open.** Without that command, or once the new coordinators have started the timeline, nothing transfers the flag.
-`ReplacedStandbysTest.flagThatFollowsAPromotionSurvivesTheReplacementOfAllStandbys` is expected to fail: a clone takes a write before the promotion, and its agent starts after it.
-No fix was built. A separate backup has no connection to the
-old standbys, and a continued one would need a message by which standbys report a break to the coordinators.
+**The rest.** Under [rule 21](flags-from-content.md), a tracked write's break is in the topology before its cut is saved. A late alert flags only untracked writes, and only the old
+standbys had both. They now report the resulting break like an [acknowledgement](kb297-replaced-standbys-reopen-breaks.md). Copying the alert instead would also need the untracked cuts of
+every ended timeline. `ReplacedStandbysTest.flagThatFollowsAPromotionSurvivesTheReplacementOfAllStandbys` tests it.
+
+**What remains.** A separate backup has no connection to the old standbys, so only a repeated `promote` before its start transfers such a flag.

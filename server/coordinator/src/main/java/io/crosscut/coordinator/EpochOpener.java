@@ -188,7 +188,10 @@ final class EpochOpener {
     long intervalNanos = config.getEpochInterval().toNanos();
     long lateNanos = Math.max(0, platform.clock().getMonotonicNanos() - dueAtNanos);
     dueAtNanos += (lateNanos / intervalNanos + 1) * intervalNanos;
-    Topology topology = changes.applyChanges(baseline.topology(), proposedEpoch);
+    Topology topology =
+        changes
+            .applyChanges(baseline.topology(), proposedEpoch)
+            .addDecisions(standbys.getReportedDecisions(), proposedEpoch);
     if (baseline.needsReseed() || proposedEpoch - baseline.lastEpoch() > MAX_SKIPPED_MARKERS) {
       topology = requestReseeds(topology);
     }

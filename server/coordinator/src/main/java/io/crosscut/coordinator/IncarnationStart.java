@@ -148,7 +148,8 @@ final class IncarnationStart {
         return createBaseline(
             lastEpoch,
             topology.timeline() == config.getTimeline()
-                ? new Topology(topology.timeline(), lastEpoch + 1, topology.sources())
+                ? new Topology(
+                    topology.timeline(), lastEpoch + 1, topology.sources(), topology.decisions())
                 : topology,
             superseded);
       }
@@ -192,7 +193,8 @@ final class IncarnationStart {
             config);
     long epoch =
         reports.stream().mapToLong(report -> report.topology().epoch()).max().orElseThrow();
-    return new Topology(sources.isEmpty() ? 0 : sources.getLast().timeline(), epoch, sources);
+    return new Topology(
+        sources.isEmpty() ? 0 : sources.getLast().timeline(), epoch, sources, base.decisions());
   }
 
   /** Returns whether anything but the claims of {@code reporter} shows that the log may be old. */

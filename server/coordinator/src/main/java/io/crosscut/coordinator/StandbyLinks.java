@@ -15,6 +15,7 @@ import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
+import io.crosscut.protocol.topology.CatalogDecisions;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyVersion;
@@ -67,6 +68,7 @@ final class StandbyLinks {
   private final Set<String> standbysToQuery = new TreeSet<>();
   private long highestEpoch;
   private Topology reportedTopology = Topology.NONE;
+  private CatalogDecisions reportedDecisions = CatalogDecisions.NONE;
   private Topology publishedTopology = Topology.NONE;
 
   StandbyLinks(
@@ -115,6 +117,11 @@ final class StandbyLinks {
   /** Returns the newest topology that a standby has sent. */
   Topology getReportedTopology() {
     return reportedTopology;
+  }
+
+  /** Returns the union of the decisions that the backup's standbys have sent. */
+  CatalogDecisions getReportedDecisions() {
+    return reportedDecisions;
   }
 
   /** Returns whether no beacon shows a newer topology than {@code known}, and else requests it. */
@@ -221,6 +228,10 @@ final class StandbyLinks {
     } else if (message instanceof StandbyBeacon beacon) {
       beacons.put(standby, beacon);
       updateTopology(standby, beacon);
+      if (beacon.decisions() != null
+          && binding.tryAdmitStandby(beacon, this::hasAgentWithEarlierEpochs)) {
+        reportedDecisions = reportedDecisions.mergeWith(beacon.decisions());
+      }
       if (standbysToQuery.remove(standby)) {
         sendMessage(standby, new RequestTopology());
       }

@@ -69,7 +69,8 @@ final class FakeStandby {
                                   topology.timeline(),
                                   topology.epoch(),
                                   List.of(),
-                                  backupId)));
+                                  backupId,
+                                  null)));
             });
   }
 }

@@ -263,7 +263,14 @@ public final class Standby {
             new AgentFrameReceiver());
     coordinators =
         new CoordinatorService(
-            platform, self.name(), writer, gate, groups, backupIdFile, highestEpoch);
+            platform,
+            self.name(),
+            writer,
+            gate,
+            groups,
+            backupIdFile,
+            highestEpoch,
+            alerts::listOwnAlerts);
     Hello hello = Hello.create(config, Role.STANDBY, self.name());
     catalog =
         new CatalogService(

@@ -3,10 +3,11 @@ package io.crosscut.systemtests;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.local.LocalCluster;
-import io.crosscut.knownbugs.KnownBug;
+import io.crosscut.client.CausalToken;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.system.PortReservation;
@@ -14,6 +15,7 @@ import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.topology.CatalogDecisions;
 import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinServer;
@@ -26,6 +28,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
@@ -118,13 +121,13 @@ class ReplacedStandbysTest extends OperatorTestBase {
   }
 
   @Test
-  @KnownBug(ids = "KB297", failure = "flag of the acknowledged break")
   void acknowledgementSurvivesTheReplacementOfAllStandbys() throws Exception {
     createCluster(Map.of(), 100);
     editConfig(tree -> tree.withObject("/agent/0").put("inherited_break", "an earlier loss"));
     startStoppedNodes();
     runCommand("acknowledge").requireSuccess();
     waitUntil("new cuts have no flag", () -> !isNewestCutFlagged());
+    awaitDecisions(decisions -> !decisions.acknowledgedEpochs().isEmpty());
 
     cluster.killNodes(cluster.listNodes(Role.STANDBY));
     abandonBackup();
@@ -157,6 +160,46 @@ class ReplacedStandbysTest extends OperatorTestBase {
     assertThat(awaitTimelineCut().required("breaks"))
         .as("flag of the clone's write on the new standbys")
         .isNotEmpty();
+  }
+
+  /** Only the old standbys learn of the clone, and only they know the untracked cut. */
+  @Test
+  void flagThatFollowsAPromotionSurvivesTheReplacementOfAllStandbys() throws Exception {
+    startCluster();
+    Path cloneConfigFile = cloneDatabaseHost();
+    ClusterConfig cloneConfig = ConfigFiles.read(cloneConfigFile);
+    LocalCluster oldPrimary = cluster;
+    try (StandinServer _ =
+            StandinServer.start(cloneConfig, SOURCE, new SystemClock(), new SystemDisk());
+        StandinClient client = new StandinClient(ServiceDirectories.fromConfig(cloneConfig))) {
+      client.getDatabase().put("only-on-clone", new byte[1]).join();
+      CausalToken token = CausalToken.parse(client.getCausalContext().exportToken());
+      writeDependentRow(
+          new CausalToken(token.clusterId(), token.timeline(), token.timestamp()).encode());
+      writeAndSaveRow("only-on-original");
+      String finalCut = Long.toString(failOver("promoted"));
+      ProcessHandle cloneAgent =
+          startProcess("agent", "--config", cloneConfigFile, "--name", AGENT).getHandle();
+      waitUntil("the clone's agent has flagged the final cut", () -> isCutFlagged(finalCut));
+      cloneAgent.destroyForcibly();
+      cloneAgent.onExit().join();
+    }
+    startStoppedNodes();
+    awaitDecisions(decisions -> !decisions.breaks().isEmpty());
+    workspace.discardCluster(oldPrimary);
+
+    abandonBackup();
+
+    assertThat(awaitTimelineCut().required("breaks"))
+        .as("flag of the clone's write on the new standbys")
+        .isNotEmpty();
+  }
+
+  private void awaitDecisions(Predicate<CatalogDecisions> condition) throws Exception {
+    try (CatalogClient catalog = new CatalogClient(cluster.getConfig())) {
+      waitUntil(
+          "the topology has the decision", () -> condition.test(catalog.getTopology().decisions()));
+    }
   }
 
   private void writeDependentRow(String token) {

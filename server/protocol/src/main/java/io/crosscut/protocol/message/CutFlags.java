@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,17 +69,22 @@ public record CutFlags(List<Flag> flags, List<Alert> alerts) {
 
   /** Returns the flags of the breaks. A reader must also call {@link #addAlerts}. */
   public static CutFlags create(Topology topology, Retention retention) {
+    List<Long> acknowledgedEpochs = retention.listAcknowledgedEpochs(topology);
     List<Flag> flags = new ArrayList<>();
     for (SourceHistory source : topology.sources()) {
       for (HistoryBreak historyBreak : source.breaks()) {
         flags.add(
             createFlag(
-                historyBreak, findLastBrokenEpoch(topology, source, historyBreak), retention));
+                historyBreak,
+                findLastBrokenEpoch(topology, source, historyBreak),
+                acknowledgedEpochs));
       }
     }
-    for (HistoryBreak historyBreak : retention.getPolicy().unreportedBreaks()) {
-      flags.add(createFlag(historyBreak, historyBreak.getReportEpoch(), retention));
-    }
+    Stream.concat(
+            retention.getPolicy().unreportedBreaks().stream(),
+            topology.decisions().breaks().stream())
+        .distinct()
+        .forEach(added -> flags.add(createFlag(added, added.getReportEpoch(), acknowledgedEpochs)));
     return new CutFlags(flags);
   }
 
@@ -98,6 +104,7 @@ public record CutFlags(List<Flag> flags, List<Alert> alerts) {
   /** Adds {@code losses}, and the flags that they cause. */
   public CutFlags addAlerts(
       Topology topology, Retention retention, Watermark watermark, List<LossAlert> losses) {
+    List<Long> acknowledgedEpochs = retention.listAcknowledgedEpochs(topology);
     List<Flag> allFlags = new ArrayList<>(flags);
     List<Alert> allAlerts = new ArrayList<>(alerts);
     for (LossAlert loss :
@@ -106,7 +113,7 @@ public record CutFlags(List<Flag> flags, List<Alert> alerts) {
       if (source == null || hasEndedBy(topology, watermark, source, loss.lastIntactEpoch())) {
         continue;
       }
-      Alert alert = new Alert(loss, findAcknowledgement(retention, loss.reportEpoch()));
+      Alert alert = new Alert(loss, findAcknowledgement(acknowledgedEpochs, loss.reportEpoch()));
       if (allAlerts.stream().noneMatch(known -> isSameReport(known, alert))) {
         allAlerts.add(alert);
       }
@@ -169,13 +176,14 @@ public record CutFlags(List<Flag> flags, List<Alert> alerts) {
   }
 
   private static Flag createFlag(
-      HistoryBreak historyBreak, long lastBrokenEpoch, Retention retention) {
-    return new Flag(historyBreak, lastBrokenEpoch, findAcknowledgement(retention, lastBrokenEpoch));
+      HistoryBreak historyBreak, long lastBrokenEpoch, List<Long> acknowledgedEpochs) {
+    return new Flag(
+        historyBreak, lastBrokenEpoch, findAcknowledgement(acknowledgedEpochs, lastBrokenEpoch));
   }
 
   /** Returns the first acknowledged cut after {@code epoch}. */
-  private static @Nullable Long findAcknowledgement(Retention retention, long epoch) {
-    return retention.getPolicy().acknowledgedEpochs().stream()
+  private static @Nullable Long findAcknowledgement(List<Long> acknowledgedEpochs, long epoch) {
+    return acknowledgedEpochs.stream()
         .filter(acknowledged -> acknowledged > epoch)
         .findFirst()
         .orElse(null);
@@ -189,8 +197,13 @@ public record CutFlags(List<Flag> flags, List<Alert> alerts) {
     if (source.timeline() >= watermark.timeline()) {
       return false;
     }
-    long finalEpoch = watermark.savedEpochs().intersect(topology.getEpochsOf(source)).getLast();
-    // Standbys that saved no cut of the timeline do not know where it ended.
+    // Standbys that have replaced all others did not save the timeline's cuts.
+    long finalEpoch =
+        watermark
+            .savedEpochs()
+            .add(topology.decisions().findFinalEpoch(source.timeline()).orElse(0L))
+            .intersect(topology.getEpochsOf(source))
+            .getLast();
     return finalEpoch > 0 && finalEpoch <= epoch;
   }
 

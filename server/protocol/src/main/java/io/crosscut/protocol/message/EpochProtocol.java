@@ -3,6 +3,7 @@ package io.crosscut.protocol.message;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.codec.BinaryCodec;
+import io.crosscut.protocol.topology.CatalogDecisions;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.io.IOException;
 import java.util.List;
@@ -46,7 +47,7 @@ public sealed interface EpochProtocol extends ProtocolMessage {
 
   /**
    * From an agent that cannot reach the coordinator {@code peer} to a catalog standby, and from
-   * there to that coordinator, with the agent as {@code peer}. Nodes of protocol 3 skip it.
+   * there to that coordinator, with the agent as {@code peer}.
    *
    * @param relayId chosen by the standby; an agent has one relay on a connection, and sends 0
    */
@@ -103,7 +104,8 @@ public sealed interface EpochProtocol extends ProtocolMessage {
    * @param highestEpoch the greatest epoch that the standby knows to have been opened
    * @param incompleteGroups the other groups with a source and a node that {@code highestEpoch} may
    *     omit
-   * @param backupId see {@link SessionProtocol.StoredHistory}; 0 before protocol 4
+   * @param backupId see {@link SessionProtocol.StoredHistory}
+   * @param decisions null unless the sender has one that its topology lacks
    */
   record StandbyBeacon(
       ClockReading reading,
@@ -111,7 +113,8 @@ public sealed interface EpochProtocol extends ProtocolMessage {
       int topologyTimeline,
       long topologyEpoch,
       List<Integer> incompleteGroups,
-      long backupId)
+      long backupId,
+      @Nullable CatalogDecisions decisions)
       implements EpochProtocol {}
 
   /**

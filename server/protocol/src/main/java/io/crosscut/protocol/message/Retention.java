@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -161,8 +162,25 @@ public record Retention(
     return restorable.intersect(savedEpochs);
   }
 
-  /** Returns the newest cut that an operator has acknowledged, or 0. */
-  public long findAcknowledgedEpoch() {
-    return getPolicy().acknowledgedEpochs().stream().reduce(0L, Math::max);
+  /**
+   * Returns the cuts that an operator has acknowledged, in increasing order. Only {@code topology}
+   * has those from before a replacement of all standbys.
+   */
+  public List<Long> listAcknowledgedEpochs(Topology topology) {
+    Promotion promotion = getPolicy().promotion();
+    List<Long> committed =
+        promotion == null
+            ? topology.listAcknowledgedEpochs(0, 0)
+            : topology.listAcknowledgedEpochs(
+                promotion.timeline(), promotion.finalWatermark().epoch());
+    return Stream.concat(getPolicy().acknowledgedEpochs().stream(), committed.stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the newest of {@link #listAcknowledgedEpochs}, or 0. */
+  public long findAcknowledgedEpoch(Topology topology) {
+    return listAcknowledgedEpochs(topology).stream().reduce(0L, Math::max);
   }
 }

@@ -1,5 +1,9 @@
 package io.crosscut.protocol.topology;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -13,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which sources, streams and generations every cut covers. Changes only add to it, so a newer
@@ -20,12 +25,31 @@ import java.util.stream.Stream;
  *
  * @param epoch the epoch from which the last change applies; with {@code timeline}, the version
  * @param sources the sources of all timelines, oldest first
+ * @param decisions releases up to 2.0.0 stored null, which stands for none
  */
-public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
+public record Topology(
+    int timeline,
+    long epoch,
+    List<SourceHistory> sources,
+    @JsonIgnore @Nullable CatalogDecisions decisions) {
   /** The end of a range of epochs that is still open. */
   public static final long MAX_EPOCH = Long.MAX_VALUE - 1;
 
   public static final Topology NONE = new Topology(0, 0, List.of());
+
+  public Topology {
+    decisions = requireNonNullElse(decisions, CatalogDecisions.NONE);
+  }
+
+  /** Creates a topology without decisions. */
+  public Topology(int timeline, long epoch, List<SourceHistory> sources) {
+    this(timeline, epoch, sources, CatalogDecisions.NONE);
+  }
+
+  @Override
+  public CatalogDecisions decisions() {
+    return requireNonNull(decisions);
+  }
 
   /** Returns the topology with which a new backup of {@code config} starts. */
   public static Topology fromConfig(ClusterConfig config) {
@@ -55,7 +79,45 @@ public record Topology(int timeline, long epoch, List<SourceHistory> sources) {
                               : source)
                   .toList();
         };
-    return changed.equals(sources) ? this : new Topology(changeTimeline, changeEpoch, changed);
+    return changed.equals(sources)
+        ? this
+        : new Topology(changeTimeline, changeEpoch, changed, decisions);
+  }
+
+  /** Acts like {@link #applyChange} for the {@code added} decisions. */
+  public Topology addDecisions(CatalogDecisions added, long changeEpoch) {
+    CatalogDecisions merged = decisions().mergeWith(added);
+    return merged.equals(decisions) ? this : new Topology(timeline, changeEpoch, sources, merged);
+  }
+
+  /**
+   * Returns the acknowledged cuts of {@link #decisions}, without those after the end of their
+   * timeline. An unknown end keeps none.
+   *
+   * @param finalEpoch the final cut of the promotion to {@code promotedTimeline}, which {@link
+   *     #decisions} may lack
+   */
+  public List<Long> listAcknowledgedEpochs(int promotedTimeline, long finalEpoch) {
+    List<Long> epochs = new ArrayList<>();
+    for (long acknowledged : decisions().acknowledgedEpochs()) {
+      int cutTimeline = findTimelineAt(acknowledged);
+      Optional<Long> end = decisions().findFinalEpoch(cutTimeline);
+      boolean isKept =
+          cutTimeline < promotedTimeline
+              ? acknowledged <= Math.min(finalEpoch, end.orElse(finalEpoch))
+              : cutTimeline == timeline || acknowledged <= end.orElse(0L);
+      if (isKept) {
+        epochs.add(acknowledged);
+      }
+    }
+    return epochs;
+  }
+
+  private int findTimelineAt(long cutEpoch) {
+    return sources.stream()
+        .filter(source -> source.getFirstEpoch() <= cutEpoch)
+        .mapToInt(SourceHistory::timeline)
+        .reduce(0, Math::max);
   }
 
   public TopologyVersion getVersion() {

@@ -1,5 +1,6 @@
 package io.crosscut.standby.catalog;
 
+import static io.crosscut.protocol.topology.CatalogDecisions.MAX_ACKNOWLEDGEMENT_COUNT;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.consensus.StateMachine;
@@ -36,8 +37,6 @@ import java.util.TreeSet;
 
 /** Applies {@link CatalogCommand}s, which the leader has validated. */
 final class CatalogStateMachine implements StateMachine<CatalogState> {
-  /** Dropping the oldest acknowledgement only extends a flag to the next one. */
-  private static final int MAX_ACKNOWLEDGEMENT_COUNT = 256;
 
   private static final String GRACE_PURPOSE = "released hold";
 

@@ -13,21 +13,30 @@ import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.TopologyProtocol.RequestTopology;
 import io.crosscut.protocol.message.TopologyProtocol.TopologyUpdate;
 import io.crosscut.protocol.session.Acceptor;
+import io.crosscut.protocol.topology.CatalogDecisions;
+import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.cut.GroupService;
 import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.read.RecentReports;
 import io.crosscut.standby.recovery.BackupIdFile;
 import io.crosscut.standby.recovery.RecoveryGate;
+import io.crosscut.standby.store.DurableState;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends clock readings to the coordinators, and receives their reports and the topology. */
 public final class CoordinatorService {
   private static final long BEACON_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+  /** Finding the decisions takes a pass over all sources, so only every tenth beacon has them. */
+  private static final int DECISION_BEACON_INTERVAL = 10;
 
   private final Clock clock;
   private final String nodeName;
@@ -39,6 +48,8 @@ public final class CoordinatorService {
   private final Set<CoordinatorSession> sessions = new LinkedHashSet<>();
   private final SubscriptionRelay relay = new SubscriptionRelay();
   private final RecentReports<CoordinatorReport> reports;
+  private final Supplier<List<LossAlert>> standbyAlerts;
+  private long beaconCount;
 
   public CoordinatorService(
       Platform platform,
@@ -47,10 +58,12 @@ public final class CoordinatorService {
       RecoveryGate gate,
       GroupService groups,
       BackupIdFile backupIdFile,
-      LongSupplier highestKnownEpoch) {
+      LongSupplier highestKnownEpoch,
+      Supplier<List<LossAlert>> standbyAlerts) {
     this.highestKnownEpoch = highestKnownEpoch;
     this.backupIdFile = backupIdFile;
     this.groups = groups;
+    this.standbyAlerts = standbyAlerts;
     clock = platform.clock();
     this.nodeName = nodeName;
     this.writer = writer;
@@ -87,7 +100,8 @@ public final class CoordinatorService {
             topology.timeline(),
             topology.epoch(),
             groups.listIncompleteGroups(topology),
-            backupIdFile.getBackupId());
+            backupIdFile.getBackupId(),
+            ++beaconCount % DECISION_BEACON_INTERVAL == 0 ? findNewDecisions() : null);
     for (CoordinatorSession session : sessions) {
       if (session.isFenced()) {
         session.connection.close();
@@ -99,6 +113,15 @@ public final class CoordinatorService {
         session.connection.send(beacon);
       }
     }
+  }
+
+  private @Nullable CatalogDecisions findNewDecisions() {
+    DurableState state = writer.getDurableState();
+    CatalogDecisions committed = state.getTopology().decisions();
+    CatalogDecisions found =
+        DecisionCollector.collectDecisions(
+            state.getTopology(), state.getRetention(), state.getWatermark(), standbyAlerts.get());
+    return committed.mergeWith(found).equals(committed) ? null : found;
   }
 
   private final class CoordinatorSession implements Acceptor.Session {

@@ -149,7 +149,9 @@ public final class AlertService {
   private void storeAlert(LossAlert alert) {
     if (!isCommitted(alert)) {
       file.setAlerts(
-          alert.mergeInto(listStoredAlerts(), writer.getRetention().findAcknowledgedEpoch()));
+          alert.mergeInto(
+              listStoredAlerts(),
+              writer.getRetention().findAcknowledgedEpoch(writer.getView().getTopology())));
     }
   }
 
@@ -180,7 +182,8 @@ public final class AlertService {
       return false;
     }
     List<Proof> storedProofs = listRefusedProofs(source);
-    long acknowledgedEpoch = writer.getRetention().findAcknowledgedEpoch();
+    long acknowledgedEpoch =
+        writer.getRetention().findAcknowledgedEpoch(writer.getView().getTopology());
     long savedEpoch = Math.max(query.epoch(), writer.getDurableState().getWatermark().epoch());
     LossAlert.create(
             source,
@@ -236,7 +239,12 @@ public final class AlertService {
   private boolean isClaimReported(Candidate reporter, SourceHistory source) {
     Stream<LossAlert> openAlerts =
         source.alerts().stream()
-            .filter(alert -> !alert.isAcknowledged(writer.getRetention().findAcknowledgedEpoch()));
+            .filter(
+                alert ->
+                    !alert.isAcknowledged(
+                        writer
+                            .getRetention()
+                            .findAcknowledgedEpoch(writer.getView().getTopology())));
     if (reporter.priority() == Priority.WRITER) {
       return openAlerts.anyMatch(alert -> alert.lastIntactEpoch() <= getLastIntactEpoch(reporter));
     }

@@ -209,7 +209,7 @@ public final class AgentService {
 
     @Override
     public long getAcknowledgedEpoch() {
-      return writer.getRetention().findAcknowledgedEpoch();
+      return writer.getRetention().findAcknowledgedEpoch(writer.getView().getTopology());
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.CatalogDecisions;
 import io.crosscut.protocol.topology.Generation;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
@@ -100,9 +101,20 @@ final class ExpectedBackup {
     watermark = watermark.getMaximum(stored);
   }
 
-  /** Returns the flags of the stored breaks. */
+  /**
+   * Returns the flags of the stored breaks. Those of {@link Topology#decisions} repeat the flags of
+   * alerts, and are checked like those, in a reader's flags.
+   */
   CutFlags createBreakFlags() {
-    return CutFlags.create(topology, retention).removeDroppedBreaks(topology, watermark);
+    CatalogDecisions decisions = topology.decisions();
+    Topology withoutAlertBreaks =
+        new Topology(
+            topology.timeline(),
+            topology.epoch(),
+            topology.sources(),
+            new CatalogDecisions(
+                decisions.acknowledgedEpochs(), decisions.timelineEnds(), List.of()));
+    return CutFlags.create(withoutAlertBreaks, retention).removeDroppedBreaks(topology, watermark);
   }
 
   /** Returns the flags of the stored breaks, and of the alerts in the topology. */
