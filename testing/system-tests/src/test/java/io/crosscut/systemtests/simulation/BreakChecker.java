@@ -10,6 +10,7 @@ import io.crosscut.protocol.topology.SourceHistory;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Checks the hold that each break needs, and the flags that acknowledgements leave. */
 final class BreakChecker {
@@ -37,7 +38,11 @@ final class BreakChecker {
           epoch,
           expected.getRetention());
     }
-    for (HistoryBreak historyBreak : listBreaksWithHold(savedEpochs)) {
+    for (HistoryBreak historyBreak :
+        Stream.concat(
+                listBreaksWithHold(savedEpochs).stream(),
+                listDivergenceAlerts(savedEpochs).stream())
+            .toList()) {
       requireTrue(
           restorable.findFirstPresent(0) <= historyBreak.lastClosedEpoch(),
           "rule 14: every cut that %s leaves unflagged has expired; %s",
@@ -104,7 +109,28 @@ final class BreakChecker {
   }
 
   private List<HistoryBreak> listBreaksWithHold(IntervalSet savedEpochs) {
-    return expected.createBreakFlags().flags().stream()
+    return selectUnreleased(expected.createBreakFlags(), savedEpochs);
+  }
+
+  /**
+   * Returns the flags of each divergence's alert. They start before its break, at an untracked
+   * write, and the source can have been down for longer than the retention since.
+   */
+  private List<HistoryBreak> listDivergenceAlerts(IntervalSet savedEpochs) {
+    List<String> details =
+        listBreaksWithHold(savedEpochs).stream()
+            .filter(historyBreak -> !historyBreak.isFromCopy())
+            .map(HistoryBreak::detail)
+            .toList();
+    return details.isEmpty()
+        ? List.of()
+        : selectUnreleased(expected.createFlags(), savedEpochs).stream()
+            .filter(historyBreak -> details.stream().anyMatch(historyBreak.detail()::startsWith))
+            .toList();
+  }
+
+  private List<HistoryBreak> selectUnreleased(CutFlags flags, IntervalSet savedEpochs) {
+    return flags.flags().stream()
         .map(CutFlags.Flag::historyBreak)
         .filter(historyBreak -> historyBreak.lastClosedEpoch() >= savedEpochs.findFirstPresent(0))
         .filter(

@@ -116,6 +116,7 @@ final class CutClosure {
   }
 
   boolean isLost(ExpectedSource source, Write write) {
-    return !content.get(source).lineage().getContent().contains(write);
+    Lineage.Prefix prefix = content.get(source);
+    return !(write.wasUnpublished ? prefix : prefix.lineage().getContent()).contains(write);
   }
 }

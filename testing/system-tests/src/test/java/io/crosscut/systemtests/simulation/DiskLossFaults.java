@@ -223,6 +223,9 @@ final class DiskLossFaults {
             if (keepsMemory && memory.hasCurrentBlock()) {
               source.pinnedStartNanos = startNanos;
               source.hasForkedRun = true;
+              source.getLineage().writes.stream()
+                  .skip(revealedCount)
+                  .forEach(write -> write.wasUnpublished = true);
               memory.restoreHost();
             } else {
               host.rollBackDisk(disk);

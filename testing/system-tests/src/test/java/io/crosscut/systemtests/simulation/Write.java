@@ -35,6 +35,12 @@ final class Write {
   /** A rollback that no backup node can notice has removed it from its lineage. */
   boolean isRolledBack;
 
+  /**
+   * A rollback with memory has lowered {@code committed_position} below it. A marker can then omit
+   * it, even if the next start recovers it.
+   */
+  boolean wasUnpublished;
+
   /** No standby was able to check its proof, so a cut counts as untracked instead. */
   boolean isCountedAsUntracked;
 
