@@ -33,6 +33,7 @@ final class BackupCluster implements Closeable {
   private final ResourceStack resources = new ResourceStack();
   private final PortReservation ports = resources.add(new PortReservation());
   private final Map<String, ServerProcess> agents = new HashMap<>();
+  private final Map<String, ServerProcess> coordinators = new HashMap<>();
   private final Path directory;
   private final Path configFile;
   private final List<String> sourceNames;
@@ -59,7 +60,7 @@ final class BackupCluster implements Closeable {
   void startNodes() throws IOException {
     runCommand("certificates", "issue");
     for (int index = 0; index < NODE_COUNT; index++) {
-      startNode("coordinator", "coordinator-" + index);
+      coordinators.put("coordinator-" + index, startNode("coordinator", "coordinator-" + index));
       startNode("standby", "standby-" + index);
     }
     for (String source : sourceNames) {
@@ -73,6 +74,10 @@ final class BackupCluster implements Closeable {
 
   ServerProcess getAgent(String source) {
     return agents.get(source);
+  }
+
+  ServerProcess getCoordinator(String name) {
+    return coordinators.get(name);
   }
 
   /** Returns the standard output and error. Throws if the exit code is not 0. */

@@ -114,21 +114,7 @@ class PaymentClosureTest {
     bus.createTopic(KafkaDependencies.COMMIT_TOKEN_TOPIC, 1, Map.of());
     destination = resources.add(KafkaCluster.startCluster(directory.resolve("destination"), 1));
     String tables =
-        KafkaBackupTest.formatTable(bus)
-            + """
-            [[postgres]]
-            name = "ledger"
-            host = "%s"
-            addresses = ["%s"]
-            user = "%s"
-            password_file = "%s"
-            spool_directory = "spool"
-            """
-                .formatted(
-                    ledger.getPrimary().getAddress().host(),
-                    ledger.getPrimary().getAddress(),
-                    PostgresCluster.BACKUP_USER,
-                    ledger.getPasswordFile());
+        KafkaBackupTest.formatTable(bus) + PostgresBackupTest.formatTable("ledger", ledger);
     backup = resources.add(new BackupCluster(directory, tables, "ledger", "bus"));
   }
 

@@ -140,16 +140,7 @@ class PostgresBackupTest {
 
   /** Returns a saved cut that has every payment so far. */
   private long awaitSavedPayments() throws Exception {
-    Instant writtenAt = Instant.now();
-    long[] epoch = {0};
-    backup.waitUntil(
-        "a cut after " + writtenAt + " is saved",
-        () -> {
-          JsonNode cut = backup.runJsonCommand("cuts", "show", "latest");
-          epoch[0] = cut.get("epoch").asLong();
-          return Instant.parse(cut.get("next_epoch_opened_at").asString()).isAfter(writtenAt);
-        });
-    return epoch[0];
+    return backup.awaitNewCut().get("epoch").asLong();
   }
 
   private Path restoreCut(long epoch) throws IOException {
@@ -168,7 +159,7 @@ class PostgresBackupTest {
     }
   }
 
-  private static String formatTable(String name, PostgresCluster cluster) {
+  static String formatTable(String name, PostgresCluster cluster) {
     return """
     [[postgres]]
     name = "%s"

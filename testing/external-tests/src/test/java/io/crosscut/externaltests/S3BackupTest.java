@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.externalclient.DependencyContext;
-import io.crosscut.platform.Address;
 import io.crosscut.platform.ResourceStack;
 import io.crosscut.postgresclient.TrackingDataSource;
 import io.crosscut.s3client.BucketNames;
@@ -119,7 +118,8 @@ class S3BackupTest {
     kafka.createTopic(new BucketNames(BUCKET).getMarkerTopic(), 1, Map.of());
     ledger = resources.add(PostgresCluster.startServer(directory.resolve("ledger")));
     ledger.getPrimary().executeSql("CREATE TABLE payment (id int PRIMARY KEY)");
-    String tables = formatTable(BUCKET) + formatLedgerTable();
+    String tables =
+        formatTable(s3, kafka, BUCKET) + PostgresBackupTest.formatTable("ledger", ledger);
     backup = resources.add(new BackupCluster(directory, tables, "objects", "ledger"));
   }
 
@@ -190,28 +190,15 @@ class S3BackupTest {
   }
 
   private Path restoreCut(long epoch, String bucket) throws IOException {
-    Path destination = Files.writeString(directory.resolve(bucket + ".toml"), formatTable(bucket));
+    Path destination =
+        Files.writeString(directory.resolve(bucket + ".toml"), formatTable(s3, kafka, bucket));
     Path output = directory.resolve("output-" + bucket);
     backup.runCommand(
         "restore", "--cut", epoch, "--output", output, "--destination", destination, "--read-back");
     return output;
   }
 
-  private String formatLedgerTable() {
-    Address address = ledger.getPrimary().getAddress();
-    return """
-    [[postgres]]
-    name = "ledger"
-    host = "%s"
-    addresses = ["%s"]
-    user = "%s"
-    password_file = "%s"
-    spool_directory = "spool"
-    """
-        .formatted(address.host(), address, PostgresCluster.BACKUP_USER, ledger.getPasswordFile());
-  }
-
-  private String formatTable(String bucket) {
+  static String formatTable(S3Server s3, KafkaCluster kafka, String bucket) {
     return """
     [[s3]]
     name = "objects"
