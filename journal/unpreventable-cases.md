@@ -14,7 +14,7 @@ A reader who had written none of them tried to refute each, by asking three ques
 | KB17 | Holds only if the original's service is unreachable too | Resuming without an operator, not P5 | Nothing |
 | KB20 | Covered less than the bug | P4 | The reader uses a corrected wall clock |
 | KB21 | Holds | P4 and P5 | Nothing |
-| KB22 | Holds | Rule 12 | Nothing |
+| KB22 | Holds for the report, not for its permanence | Rule 12 | The original withdraws the break of any image |
 | KB61 | Did not cover its test | Bounded storage, not P5 | A delta keeps every fingerprint |
 | KB239 | Holds for `promote`; wrong about the prevention | Promotion without the primary region, not P5 | Agents prevent the second backup too |
 
@@ -63,6 +63,9 @@ used its wall clock only until the first cut, so it kept the wrong age although 
 
 [The argument](kb22-idle-image-diverged.md) holds. Waiting longer than 2 s only moves the limit. Not reporting until an operator asks would hide a real rollback behind a growing age, and no cut is saved either way.
 The report is true of the only reachable copy, and the original withdraws it.
+
+It did not if the image had stopped and had the same last marker, because only the journals told the two apart. The argument does not cover that: the break lists the tail that the image lacked, and the original has it.
+A writer now withdraws a divergence if it has found all of those tails in its log, untrimmed. `sourceWithdrawsTheBreakOfAStoppedImageThatHadItsLastMarker` fails without that.
 
 ## KB61: a saved write is `UNPROVEN`
 

@@ -3,16 +3,22 @@ package io.crosscut.agent.election;
 import io.crosscut.agent.divergence.CopyTracker;
 import io.crosscut.agent.divergence.LossReporter;
 import io.crosscut.agent.source.SourceContext;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
+import io.crosscut.protocol.topology.LostProofs;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange;
+import io.crosscut.protocol.topology.TopologyChange.WithdrawBreak;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +26,17 @@ import org.jspecify.annotations.Nullable;
  * no influence on which process is elected.
  */
 final class LossFindings {
+  private static final int MAX_VERIFIED_TAIL_COUNT = 64;
+
   private final SourceContext context;
   private final AgentProcess process;
   private final WriterWitnesses witnesses;
   private final CopyTracker copies = new CopyTracker();
   private final LossReporter losses;
+
+  /** The newest {@link SourceInspection#verifiedTails}, which the writer's own claims replace. */
+  private final SequencedSet<LogPosition> verifiedTails = new LinkedHashSet<>();
+
   private @Nullable UnreportedBreak unreportedBreak;
 
   /** The end of the log when it was found to lack a writer's tail. */
@@ -47,6 +59,12 @@ final class LossFindings {
       forkTail = null;
     } else if (forkTail == null && !result.lostPredecessors().isEmpty()) {
       forkTail = result.tail();
+    }
+    for (Marker tail : result.verifiedTails()) {
+      verifiedTails.addLast(toPosition(LostProofs.createTailProof(tail, 0, 0)));
+      if (verifiedTails.size() > MAX_VERIFIED_TAIL_COUNT) {
+        verifiedTails.removeFirst();
+      }
     }
     if (state.wasVerifiedAsWriter()) {
       result
@@ -94,9 +112,29 @@ final class LossFindings {
           .ifPresent(changes::add);
     }
     if (state.wasVerifiedAsWriter()) {
-      copies.findWithdrawal(source, process.location).ifPresent(changes::add);
+      findDisprovedBreak(source)
+          .or(() -> copies.findWithdrawal(source, process.location))
+          .ifPresent(changes::add);
     }
     return changes;
+  }
+
+  /** A divergence whose lost tails are all in this log was reported from another disk. */
+  private Optional<WithdrawBreak> findDisprovedBreak(SourceHistory source) {
+    return source
+        .findCurrentBreak()
+        .filter(_ -> source.state() == SourceHistory.State.DIVERGED)
+        .filter(loss -> !loss.lostProofs().isEmpty())
+        .filter(
+            loss ->
+                loss.lostProofs().stream()
+                    .map(LossFindings::toPosition)
+                    .allMatch(verifiedTails::contains))
+        .map(loss -> new WithdrawBreak(loss.source(), loss.generation(), loss.detail()));
+  }
+
+  private static LogPosition toPosition(Proof proof) {
+    return new LogPosition(proof.position(), proof.fingerprint());
   }
 
   /** The clients of the writer also present their proofs to an old image, which lacks them. */

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param isMarkerMissing the journal lacks a marker that a standby has
  * @param lostPredecessors the earlier writers whose tails the log lacks, unless a reseed has
  *     accepted that
+ * @param verifiedTails the earlier writers' tails that the log certainly has, and has not trimmed
  * @param lostWrites see {@link io.crosscut.connector.source.LossEvidence#listLostWrites}
  */
 public record SourceInspection(
@@ -43,12 +44,19 @@ public record SourceInspection(
     boolean isEmptyDisk,
     boolean isMarkerMissing,
     List<LastWriter> lostPredecessors,
+    List<Marker> verifiedTails,
     List<ComparedClaim> competitors,
     List<LostWrites> lostWrites) {
 
   /** A competitor, and whether the log contains its tail and its start marker. */
   public record ComparedClaim(
       CompetingClaim competitor, Marker tail, boolean containsTail, boolean containsStart) {}
+
+  private enum Containment {
+    PRESENT,
+    TRIMMED,
+    ABSENT
+  }
 
   /** Runs on the source thread, and records any divergence that it finds. */
   static SourceInspection inspectSource(
@@ -71,17 +79,21 @@ public record SourceInspection(
     boolean isJournalBehind = false;
     List<LastWriter> lostPredecessors = new ArrayList<>();
     List<ComparedClaim> competitors = new ArrayList<>();
+    List<Marker> verifiedTails = new ArrayList<>();
     for (WriterVote vote : votes) {
-
       LastWriter predecessor = vote.predecessor();
       if (predecessor != null
           && isOfCurrentGeneration(predecessor.sequence(), history)
           && predecessor.journalEnd() instanceof JournalEnd(long epoch, long hash)) {
         isJournalBehind |= !context.createGuard().hasPlacedMarker(epoch, hash);
       }
-      if (predecessor != null
-          && !isLossAccepted(predecessor.sequence(), history)
-          && !containsMarker(source, predecessor.tail())) {
+      if (predecessor == null || isLossAccepted(predecessor.sequence(), history)) {
+        continue;
+      }
+      Containment containment = compareMarker(source, predecessor.tail());
+      if (containment == Containment.PRESENT) {
+        verifiedTails.add(predecessor.tail());
+      } else if (containment == Containment.ABSENT) {
         lostPredecessors.add(predecessor);
         // Once the break is recorded, a reseed may already have accepted the present history.
         if (!history.isCurrentGenerationBroken()) {
@@ -124,6 +136,7 @@ public record SourceInspection(
               && !source.needsSnapshot(),
           isMarkerMissing,
           lostPredecessors,
+          verifiedTails,
           competitors,
           source.listLostWrites());
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
@@ -139,6 +152,7 @@ public record SourceInspection(
           false,
           isMarkerMissing,
           lostPredecessors,
+          List.of(),
           List.of(),
           List.of());
     }
@@ -189,15 +203,17 @@ public record SourceInspection(
 
   public static boolean containsMarker(SourceAdapter source, @Nullable Marker marker)
       throws IOException {
+    return marker != null && compareMarker(source, marker) != Containment.ABSENT;
+  }
+
+  private static Containment compareMarker(SourceAdapter source, Marker marker) throws IOException {
     try {
-      if (marker != null) {
-        source.verifyMarker(marker);
-      }
-      return marker != null;
-    } catch (SourceTrimmedException trimmed) {
-      return true;
-    } catch (SourceDivergedException different) {
-      return false;
+      source.verifyMarker(marker);
+      return Containment.PRESENT;
+    } catch (SourceTrimmedException _) {
+      return Containment.TRIMMED;
+    } catch (SourceDivergedException _) {
+      return Containment.ABSENT;
     }
   }
 }

@@ -193,6 +193,29 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
     assertThat(tryAwaitNewCut()).as("a cut follows the withdrawal").isTrue();
   }
 
+  /** No epoch opens between the copy and the image's election, so it lacks only a row. */
+  @Test
+  void sourceWithdrawsTheBreakOfAStoppedImageThatHadItsLastMarker() {
+    region.coordinatorHosts.forEach(name -> system.getNode(name).getProcess().kill());
+    simulation.runFor(SECOND);
+    SourceCopy image = bootClone(copyDisk(database));
+    writeRow();
+    simulation.runFor(SECOND);
+    databaseHost.losePower();
+    image.startAgent(databaseHost.getName());
+    simulation.runFor(SECOND);
+    region.coordinatorHosts.forEach(name -> system.getNode(name).startIfStopped());
+    system.runUntil(
+        "the image has reported a break",
+        () -> getHistory(database).isCurrentGenerationBroken(),
+        TIMEOUT);
+
+    replaceImageBySource(image);
+
+    assertThat(getHistory(database).breaks()).as("breaks after the source's return").isEmpty();
+    assertThat(tryAwaitNewCut()).as("a cut follows the withdrawal").isTrue();
+  }
+
   @Test
   void withdrawalKeepsTheWritesOfAStoppedImageFlagged() {
     database.receivesEvidence = false;
