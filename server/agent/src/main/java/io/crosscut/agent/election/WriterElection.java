@@ -148,8 +148,11 @@ public final class WriterElection {
    */
   public long limitIntactEpoch(long savedEpoch) {
     SourceInspection result = requireNonNull(inspection);
+    // A disk that has every marker may have placed the newest ones after its loss. Otherwise the
+    // lost writer has placed them, and its last claim can be older than they are.
     long tailEpoch =
         result.lostPredecessors().stream()
+            .filter(_ -> !result.isMarkerMissing())
             .mapToLong(LastWriter::savedEpoch)
             .max()
             .orElse(savedEpoch);
