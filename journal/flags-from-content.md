@@ -33,6 +33,7 @@ Its alert starts at the acknowledged cut instead (`alertOfAnAcknowledgedDivergen
 ## Wrong guesses
 
 - An alert's flag replaced the hold of a break whose last closed cut it covered. If the alert began at the first saved cut, nothing was held. A break that a promotion had dropped had the same effect. The seeds found both.
+- A divergence's alert started at the lost writer's last claim, which can be one cut older than the provisional hold (KB311, seed 51 with untracked clients). The claim now counts only if the disk has every marker.
 - A wait raised an alert for any position below the cut's marker. An old disk's own new writes are such positions until its reseed, so the alert now needs the proof's epoch to be saved, unless the timeline has ended.
 
 ## Stored data
