@@ -241,7 +241,7 @@ public final class Standby {
         new WitnessedMarkers(
             plainDisk,
             ContinuityKeys.getStoreKey(config.clusterId(), self),
-            writer.isDiskCurrent());
+            writer.getMetadata().isDiskCurrent());
     LongSupplier highestEpoch =
         () ->
             Math.max(
@@ -363,7 +363,7 @@ public final class Standby {
 
   private void publishDurableState() {
     dependencyChecker.checkStoredCuts();
-    if (!writer.getClaims().equals(sharedClaims)
+    if (!writer.getCutSaver().getClaims().equals(sharedClaims)
         || !writer.getDurableState().getWatermark().equals(sharedWatermark)) {
       shareState();
     }
@@ -375,7 +375,7 @@ public final class Standby {
   private void shareState() {
     backupIdFile.bindDirectory(catalog.getLogGroupId());
     sharedWatermark = writer.getDurableState().getWatermark();
-    sharedClaims = writer.getClaims();
+    sharedClaims = writer.getCutSaver().getClaims();
     long closedEpoch = ClosedCutTracker.findClosedEpoch(writer.getDurableState());
     FloorProposal floor = groups.createFloorProposal();
     PeerAddresses addresses = instances.describeAddresses();
@@ -384,7 +384,7 @@ public final class Standby {
     for (Peer peer : peers.values()) {
       peer.sendAddresses(addresses);
       if (isPeerIgnored(peer.getName())) {
-        writer.removeNode(peer.getName());
+        writer.getCutSaver().removeNode(peer.getName());
       } else {
         peer.sendMarkers(agents.getMarkerWitness()::listNewestMarkers);
         peer.sendState(
@@ -412,7 +412,7 @@ public final class Standby {
   private boolean isOtherPeerResponsive(Peer peer) {
     return peers.values().stream()
         .filter(other -> !other.equals(peer) && !other.isUnresponsive())
-        .anyMatch(other -> writer.getPeerStates().containsKey(other.getName()));
+        .anyMatch(other -> writer.getCutSaver().getPeerStates().containsKey(other.getName()));
   }
 
   private boolean isPeerIgnored(String peerName) {
@@ -457,7 +457,7 @@ public final class Standby {
     if (remote.role() == Role.AGENT || remote.role() == Role.COORDINATOR) {
       Acceptor.requireTimeline(
           remote, writer.getTimeline(), endedTimelines.openRefusedSession(remote, connection));
-      if (!gate.hasPeerState() && writer.hasTimeline()) {
+      if (!gate.hasPeerState() && writer.getMetadata().hasTimeline()) {
         // The markers in a directory of another backup would show a break.
         return Optional.of(new DeferredSession(loop, connection, gate::hasPeerState));
       }
@@ -615,7 +615,7 @@ public final class Standby {
           Optional.ofNullable(peers.get(name)).ifPresent(Peer::recordActivity);
           acceptFrame(frame);
         }
-        case TopologyUpdate(Topology topology) -> writer.adoptTopology(topology);
+        case TopologyUpdate(Topology topology) -> writer.getMetadata().adoptTopology(topology);
         case PeerAddresses addresses when peers.containsKey(name) ->
             instances.mergeAddresses(name, addresses);
         case PeerState _, WitnessMarker _, ShareMarkers _ when isPeerIgnored(name) -> {}
@@ -690,7 +690,7 @@ public final class Standby {
       groups.removeConnection(name, connection);
       readService.cancelReads(connection);
       if (carriesState) {
-        writer.removeNode(name);
+        writer.getCutSaver().removeNode(name);
       }
     }
   }

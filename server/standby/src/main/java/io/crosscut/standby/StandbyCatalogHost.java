@@ -53,8 +53,8 @@ record StandbyCatalogHost(
     DurableState durableState = writer.getDurableState();
     // A fenced node adopts no watermark, but still receives the topology that precedes one.
     return durableState.getStoredCuts().contains(epoch)
-        || (epoch <= writer.getReportedEpoch()
-            && !writer.hasPendingTopology()
+        || (epoch <= writer.getMetadata().getReportedEpoch()
+            && !writer.getMetadata().hasPendingTopology()
             && !durableState.getIncompleteCuts().contains(epoch));
   }
 
@@ -107,18 +107,18 @@ record StandbyCatalogHost(
 
   @Override
   public void applyRetention(Retention retention) {
-    writer.adoptRetention(retention);
+    writer.getMetadata().adoptRetention(retention);
   }
 
   @Override
   public void fenceTimeline(int timeline, Consumer<Watermark> callback) {
-    writer.fenceTimeline(timeline);
+    writer.getMetadata().fenceTimeline(timeline);
     gate.runWhenOpen(() -> writer.runWhenDurable(() -> callback.accept(getWatermark())));
   }
 
   @Override
   public void adoptWatermark(Watermark watermark, Runnable callback) {
-    writer.adoptWatermark(watermark);
+    writer.getMetadata().adoptWatermark(watermark);
     writer.runWhenDurable(callback);
   }
 

@@ -49,7 +49,7 @@ public final class StandbyFixture {
             started -> {
               platform = started;
               writer = new StoreWriter(platform, layout, new UUID(1, 1), SELF, 1, () -> {});
-              writer.adoptTopology(TOPOLOGY);
+              writer.getMetadata().adoptTopology(TOPOLOGY);
             });
     finishWrites();
   }
@@ -87,7 +87,7 @@ public final class StandbyFixture {
 
   /** Makes cuts 1 to {@code lastEpoch} saved with the next batch. */
   public void saveCuts(long lastEpoch) {
-    writer.adoptWatermark(new Watermark(1, IntervalSet.ofRange(1, lastEpoch), null));
+    writer.getMetadata().adoptWatermark(new Watermark(1, IntervalSet.ofRange(1, lastEpoch), null));
   }
 
   public void finishWrites() {

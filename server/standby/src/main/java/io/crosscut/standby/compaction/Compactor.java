@@ -168,7 +168,7 @@ public final class Compactor {
       reclaimer.reclaimSpace();
     }
     budget.setCompacting(isCompacting());
-    if (deleting || writer.hasPendingTopology() || !budget.hasPolled()) {
+    if (deleting || writer.getMetadata().hasPendingTopology() || !budget.hasPolled()) {
       return;
     }
     DurableState durableState = writer.getDurableState();

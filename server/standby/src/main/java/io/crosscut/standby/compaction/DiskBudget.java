@@ -245,7 +245,7 @@ public final class DiskBudget {
     DurableState durableState = writer.getDurableState();
     long savedEpoch = durableState.getWatermark().epoch();
     long storedEpochCount = Math.max(1, savedEpoch - durableState.getRetention().floorEpoch());
-    long unsavedEpochCount = writer.getNanosSinceSavedCut() / epochIntervalNanos;
+    long unsavedEpochCount = writer.getCutSaver().getNanosSinceSavedCut() / epochIntervalNanos;
     double bytesPerEpoch = (double) writer.getDeltaBytesThrough(savedEpoch) / storedEpochCount;
     return (long) (getUsedBytes() + bytesPerEpoch * unsavedEpochCount);
   }
@@ -320,7 +320,7 @@ public final class DiskBudget {
 
   /** Returns whether no cut was saved recently, so that the peers do not move ahead either. */
   public boolean hasSavingStopped() {
-    return writer.getNanosSinceSavedCut() >= STOPPED_SAVING_NANOS;
+    return writer.getCutSaver().getNanosSinceSavedCut() >= STOPPED_SAVING_NANOS;
   }
 
   void setCompacting(boolean value) {

@@ -142,7 +142,8 @@ public final class CoordinatorService {
     public void onMessage(Message message) {
       switch (message) {
         case CoordinatorReport report -> reports.addReport(coordinator.name(), report);
-        case TopologyUpdate(Topology topology) when !isFenced() -> writer.adoptTopology(topology);
+        case TopologyUpdate(Topology topology) when !isFenced() ->
+            writer.getMetadata().adoptTopology(topology);
         case RequestTopology() -> topologySent = false;
         default -> connection.close();
       }

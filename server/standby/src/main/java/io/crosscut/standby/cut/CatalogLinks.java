@@ -86,7 +86,7 @@ public final class CatalogLinks {
 
   /** Reports the cuts that the last batch has confirmed. */
   public void publishConfirmation() {
-    if (!writer.getConfirmation().cuts().subtract(sentCuts).isEmpty()) {
+    if (!writer.getCutSaver().getConfirmation().cuts().subtract(sentCuts).isEmpty()) {
       sendProgress(dialers.values(), false);
     }
   }
@@ -124,7 +124,7 @@ public final class CatalogLinks {
   private void sendProgress(Collection<Dialer> receivers, boolean requestsTopology) {
     DurableState durableState = writer.getDurableState();
     int timeline = durableState.getState().timeline();
-    Confirmation confirmation = writer.getConfirmation();
+    Confirmation confirmation = writer.getCutSaver().getConfirmation();
     Watermark watermark = durableState.getWatermark();
     if (watermark.timeline() == timeline) {
       // These cuts may be saved on one catalog node only, which can still lose its disk.
@@ -160,10 +160,10 @@ public final class CatalogLinks {
   private void handleMessage(String node, Message message) {
     Topology known = writer.getView().getTopology();
     if (message instanceof TopologyUpdate(Topology topology)) {
-      writer.adoptTopology(topology);
+      writer.getMetadata().adoptTopology(topology);
     } else if (message instanceof PatchTopology(TopologyPatch patch)
         && patch.base().equals(known.getVersion())) {
-      writer.adoptTopology(patch.applyTo(known));
+      writer.getMetadata().adoptTopology(patch.applyTo(known));
     } else if (message instanceof CatalogUpdate update
         && update.topologyVersion().isNewerThan(known.getVersion())) {
       sendProgress(List.of(requireNonNull(dialers.get(node))), true);
@@ -171,7 +171,7 @@ public final class CatalogLinks {
       backupIdFile.bindDirectory(update.backupId());
       updates.addReport(node, update);
       sealedTimelines.addAll(update.sealedTimelines());
-      writer.adoptState(update.timeline(), update.watermark(), update.retention());
+      writer.getMetadata().adoptState(update.timeline(), update.watermark(), update.retention());
     }
   }
 }

@@ -86,8 +86,8 @@ public final class GroupService {
     }
     reports.addReport(node, progress);
     highestEpoch = Math.max(highestEpoch, progress.highestEpoch());
-    writer.adoptRetention(progress.retention());
-    writer.updateProgress(node, progress);
+    writer.getMetadata().adoptRetention(progress.retention());
+    writer.getCutSaver().updateProgress(node, progress);
   }
 
   public void acceptPeerState(String node, PeerState state) {
@@ -96,7 +96,7 @@ public final class GroupService {
 
   public void removeConnection(String node, Connection connection) {
     if (groupsBySubscriber.remove(connection) != null) {
-      writer.removeNode(node);
+      writer.getCutSaver().removeNode(node);
     }
   }
 

@@ -160,7 +160,7 @@ public final class DependencyChecker {
       }
       scheduleRetry(nextEpoch);
     }
-    writer.setCheckedCuts(topologyVersion, checkedCuts, untrackedCuts);
+    writer.getCutSaver().setCheckedCuts(topologyVersion, checkedCuts, untrackedCuts);
   }
 
   /** Repeats the oldest check, because another group may not have stored its share yet. */

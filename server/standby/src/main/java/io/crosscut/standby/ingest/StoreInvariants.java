@@ -17,11 +17,11 @@ import java.util.Map;
  * What a standby checks before it changes its store. The checks restate the rules, and share no
  * logic with the code that proposes the change.
  */
-final class StoreInvariants {
+public final class StoreInvariants {
   private StoreInvariants() {}
 
   /** Checks that no part of {@code previous} goes back when these values are persisted (P3). */
-  static void checkMetadata(
+  public static void checkMetadata(
       DurableState previous,
       int timeline,
       Watermark watermark,
@@ -57,7 +57,7 @@ final class StoreInvariants {
    * Checks the cuts that this node adds to {@code current}: they are newer (P3), on the unfenced
    * {@code timeline} (rule 16), and confirmed by every group that has a share of them (rule 10).
    */
-  static void checkSavedCuts(
+  public static void checkSavedCuts(
       GroupView view,
       int timeline,
       Map<Integer, Confirmation> confirmations,

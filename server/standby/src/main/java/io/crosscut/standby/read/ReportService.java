@@ -121,7 +121,7 @@ public final class ReportService {
     if (gate.isOpen()
         && (backupId == 0 || backupId == backupIdFile.getBackupId())
         && query.knownWatermark().timeline() <= writer.getTimeline()) {
-      writer.adoptWatermark(query.knownWatermark());
+      writer.getMetadata().adoptWatermark(query.knownWatermark());
     }
     Waiter waiter = new Waiter(nextWaiterId++, query, callback);
     waiters.put(waiter.id(), waiter);
@@ -195,7 +195,7 @@ public final class ReportService {
             topology.timeline(),
             topology.epoch(),
             durableState.getRetention(),
-            detailed ? writer.getMissingCuts() : IntervalSet.EMPTY,
+            detailed ? writer.getMetadata().getMissingCuts() : IntervalSet.EMPTY,
             budget.getUsedBytes(),
             budget.getLimitBytes(),
             budget.isFull(),

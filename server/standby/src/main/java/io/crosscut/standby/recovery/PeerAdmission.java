@@ -158,14 +158,14 @@ public final class PeerAdmission {
         writer.getView().getGroup() == ClusterConfig.CATALOG_GROUP
             && state.watermark().epoch() > finalEpoch
             && state.peerWatermarks().values().stream().anyMatch(epoch -> epoch > finalEpoch)
-            && writer.getPeerStates().values().stream()
+            && writer.getCutSaver().getPeerStates().values().stream()
                 .noneMatch(
                     peer ->
                         peer.watermark().timeline() == getSavedTimeline()
                             && peer.watermark().epoch() > finalEpoch);
     return isLastCopy
         ? state.watermark().savedEpochs().subtract(IntervalSet.ofRange(0, finalEpoch))
-        : writer.getDroppedCuts();
+        : writer.getMetadata().getDroppedCuts();
   }
 
   private int getSavedTimeline() {

@@ -82,7 +82,7 @@ public final class RecoveryGate {
 
   /** Closes the gate until both peers have reported again. See {@link RollbackDetector}. */
   public void restartRecovery() {
-    if (!writer.isDiskCurrent()) {
+    if (!writer.getMetadata().isDiskCurrent()) {
       return;
     }
     isRollbackSuspected = true;
@@ -101,15 +101,15 @@ public final class RecoveryGate {
           recoveredWatermark,
           name,
           peer.recipientWatermark());
-      writer.setDiskCurrent(false);
+      writer.getMetadata().setDiskCurrent(false);
     }
-    writer.updatePeer(name, peer, admission.hasDroppedFloor(peer));
+    writer.getCutSaver().updatePeer(name, peer, admission.hasDroppedFloor(peer));
     if (!opening && comparedPeers.size() == peerNames.size()) {
-      if (!writer.hasTimeline() && canStartBackup()) {
-        writer.fenceTimeline(writer.getTimeline());
+      if (!writer.getMetadata().hasTimeline() && canStartBackup()) {
+        writer.getMetadata().fenceTimeline(writer.getTimeline());
       }
       finishRecovery();
-    } else if (firstContact && writer.isDiskCurrent()) {
+    } else if (firstContact && writer.getMetadata().isDiskCurrent()) {
       loop.schedule(SECOND_PEER_TIMEOUT_NANOS, this::handleSecondPeerTimeout);
     }
   }
@@ -123,7 +123,7 @@ public final class RecoveryGate {
         "this node was paused, restarted or rolled back, and {} may have newer cuts; waiting for"
             + " both peers",
         listAwaitedPeers());
-    writer.setDiskCurrent(false);
+    writer.getMetadata().setDiskCurrent(false);
     // The batch keeps a restart from ending the wait.
     writer.runWhenDurable(() -> {});
   }
@@ -135,10 +135,10 @@ public final class RecoveryGate {
   public boolean tryAcceptAbsence(String absentName) {
     if (!peerNames.contains(absentName)
         || !List.of(absentName).containsAll(listAwaitedPeers())
-        || !writer.hasTimeline()) {
+        || !writer.getMetadata().hasTimeline()) {
       return false;
     }
-    if (!writer.isDiskCurrent()) {
+    if (!writer.getMetadata().isDiskCurrent()) {
       LOGGER.warn(
           "an operator has accepted that {} may have newer cuts; recovering without it",
           absentName);
@@ -154,15 +154,17 @@ public final class RecoveryGate {
       return exclusion;
     }
     List<String> absentPeers =
-        peerNames.stream().filter(name -> !writer.getPeerStates().containsKey(name)).toList();
+        peerNames.stream()
+            .filter(name -> !writer.getCutSaver().getPeerStates().containsKey(name))
+            .toList();
     if (absentPeers.isEmpty()) {
-      return writer.hasTimeline() || !isCatalogNode()
+      return writer.getMetadata().hasTimeline() || !isCatalogNode()
           ? Optional.empty()
           : Optional.of(
               "is configured with timeline %d, and its peers with %s; restart all three with the same value"
                   .formatted(writer.getTimeline(), comparedPeers));
     }
-    if (absentPeers.size() > 1 || !writer.hasTimeline()) {
+    if (absentPeers.size() > 1 || !writer.getMetadata().hasTimeline()) {
       return Optional.empty();
     }
     return Optional.of(
@@ -185,13 +187,13 @@ public final class RecoveryGate {
   }
 
   private void finishRecovery() {
-    if (opening || (isCatalogNode() && !writer.hasTimeline())) {
+    if (opening || (isCatalogNode() && !writer.getMetadata().hasTimeline())) {
       return;
     }
     opening = true;
     isRollbackSuspected = false;
     // The batch that marks the disk as current also persists the watermarks that were adopted.
-    writer.setDiskCurrent(true);
+    writer.getMetadata().setDiskCurrent(true);
     writer.runWhenDurable(() -> openGate(MAX_GROUP_POLL_COUNT));
   }
 

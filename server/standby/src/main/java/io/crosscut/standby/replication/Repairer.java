@@ -134,7 +134,7 @@ public final class Repairer {
 
   /** Returns whether cuts are being saved without this node, which lacks overdue deltas of them. */
   public boolean isCatchingUp() {
-    return writer.getNanosSinceSavedCut() < STALLED_SAVING_NANOS
+    return writer.getCutSaver().getNanosSinceSavedCut() < STALLED_SAVING_NANOS
         && isBehindBothPeers(this::isAssigned);
   }
 

@@ -122,13 +122,13 @@ class CutConfirmerTest {
     node.saveCuts(3);
     assertThat(findOpenEpochs()).isEqualTo(ofRange(4, Topology.MAX_EPOCH));
 
-    node.writer.adoptTopology(startGeneration(Generation.Cause.STANDBYS_FULL, 9));
+    node.writer.getMetadata().adoptTopology(startGeneration(Generation.Cause.STANDBYS_FULL, 9));
     assertThat(findOpenEpochs()).isEqualTo(ofRange(9, Topology.MAX_EPOCH));
   }
 
   @Test
   void opensNoCutAfterAFenceWithoutTheNewTopology() {
-    node.writer.fenceTimeline(2);
+    node.writer.getMetadata().fenceTimeline(2);
 
     assertThat(findOpenEpochs()).isEqualTo(IntervalSet.EMPTY);
   }
@@ -136,11 +136,13 @@ class CutConfirmerTest {
   @Test
   void opensNoCutOfANewTimelineBeforeTheFinalWatermarkOfTheOldOne() {
     node.saveCuts(3);
-    node.writer.fenceTimeline(2);
-    node.writer.adoptTopology(TOPOLOGY.applyChange(DefineSources.fromConfig(CONFIG), 2, 7));
+    node.writer.getMetadata().fenceTimeline(2);
+    node.writer
+        .getMetadata()
+        .adoptTopology(TOPOLOGY.applyChange(DefineSources.fromConfig(CONFIG), 2, 7));
     assertThat(findOpenEpochs()).isEqualTo(IntervalSet.EMPTY);
 
-    node.writer.adoptWatermark(new Watermark(2, ofRange(1, 3), null));
+    node.writer.getMetadata().adoptWatermark(new Watermark(2, ofRange(1, 3), null));
     assertThat(findOpenEpochs()).isEqualTo(ofRange(7, Topology.MAX_EPOCH));
   }
 

@@ -28,9 +28,10 @@ class StoreInvariantsTest {
   @BeforeEach
   void saveCuts() throws IOException {
     node.storeDeltas(FIRST, 5, 1);
-    node.writer.adoptTopology(
-        TOPOLOGY.applyChange(new RequestReseed(FIRST.source(), 1, false), 1, 4));
-    node.writer.adoptRetention(new Retention(2, 0, List.of(), List.of()));
+    node.writer
+        .getMetadata()
+        .adoptTopology(TOPOLOGY.applyChange(new RequestReseed(FIRST.source(), 1, false), 1, 4));
+    node.writer.getMetadata().adoptRetention(new Retention(2, 0, List.of(), List.of()));
     node.saveCuts(3);
     node.finishWrites();
   }

@@ -55,7 +55,7 @@ class StoreWriterTest {
                       self,
                       1,
                       () -> {});
-              writer.adoptTopology(TOPOLOGY);
+              writer.getMetadata().adoptTopology(TOPOLOGY);
             });
     finishWrites();
   }
@@ -91,16 +91,18 @@ class StoreWriterTest {
             1,
             generationEpoch);
 
-    writer.adoptWatermark(
-        new Watermark(
-            1,
-            IntervalSet.ofRange(1, 3),
-            null,
-            (namedByWatermark ? changed : TOPOLOGY).getVersion(),
-            0));
+    writer
+        .getMetadata()
+        .adoptWatermark(
+            new Watermark(
+                1,
+                IntervalSet.ofRange(1, 3),
+                null,
+                (namedByWatermark ? changed : TOPOLOGY).getVersion(),
+                0));
     finishWrites();
 
-    writer.adoptTopology(changed);
+    writer.getMetadata().adoptTopology(changed);
     finishWrites();
 
     assertThat(writer.getDurableState().getTopology()).isEqualTo(accepted ? changed : TOPOLOGY);

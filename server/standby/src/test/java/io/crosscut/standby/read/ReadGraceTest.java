@@ -18,7 +18,7 @@ final class ReadGraceTest {
   void onlyAReadOfAnObsoleteBaseDelaysDeletion(long baseEpoch, boolean isDelayExpected) {
     StandbyFixture standby = new StandbyFixture();
     standby.saveCuts(10);
-    standby.writer.adoptRetention(new Retention(1, 8, List.of(3L), List.of()));
+    standby.writer.getMetadata().adoptRetention(new Retention(1, 8, List.of(3L), List.of()));
     standby.finishWrites();
     ReadService reads =
         new ReadService(

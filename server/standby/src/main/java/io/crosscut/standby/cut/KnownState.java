@@ -1,4 +1,4 @@
-package io.crosscut.standby.ingest;
+package io.crosscut.standby.cut;
 
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
