@@ -320,7 +320,6 @@ public final class WriterElection {
                 policy.hasRunConcurrentlyWithWriter(),
                 findings.getUnreportedBreak(),
                 inspection.journalEnd(),
-                new WriterHost(
-                    context.platform().clock().getBootId(), process.macAddresses, List.of())));
+                new WriterHost(process.macAddresses)));
   }
 }

@@ -11,7 +11,6 @@ import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.UnclosedCuts;
 import java.util.Collections;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,9 +84,8 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * The host of a process.
    *
    * @param macAddresses the permanent addresses of its network devices, if it has any
-   * @param votingStandbys the standbys whose votes the process has, and which so store its frames
    */
-  record WriterHost(UUID bootId, List<String> macAddresses, List<String> votingStandbys) {
+  record WriterHost(List<String> macAddresses) {
     /** Returns whether {@code otherAddresses} are known to be those of another machine. */
     public boolean isOtherMachine(List<String> otherAddresses) {
       return !macAddresses.isEmpty()
