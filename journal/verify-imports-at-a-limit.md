@@ -37,7 +37,7 @@ every evicted proof had long been logged. A token has a flag for an ordering imp
 
 ## The connection id of a proof
 
-The MAC omits it, and a context merges imports before any service sees them. Two tests confirmed that a token with a changed id replaced the proof of a lost write, also in the importer's token.
+The MAC omits it, and a context merges imports before any service sees them. So a token with a changed id replaced the proof of a lost write, also in the importer's token.
 
 - Replies and imports are now kept apart, and an import replaces no reply.
 - An import replaces another only within one run id, which the MAC covers. A rollback of a disk changes it. My first version also required this of replies, and logged a second proof for each connection that spans the first write of a run.

@@ -2,6 +2,7 @@ package io.crosscut.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.knownbugs.KnownBug;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,20 @@ final class DroppedDependencyTest {
 
     assertThat(process.listDependencies()).contains(lost, lostOrdering);
     assertThat(CausalToken.parse(process.exportToken()).proofs()).contains(lost);
+  }
+
+  /** A snapshot with memory continues run 1, and the caller has changed the later proof's id. */
+  @Test
+  @KnownBug(ids = "KB340", failure = "dependencies after an import with a changed connection id")
+  void importOfTheSameRunDoesNotReplaceAnImportWithItsConnectionId() {
+    WriteProof lost = createProof(1, 100, 1);
+    process.createScope().importToken(encodeToken(lost));
+
+    process.createScope().importToken(encodeToken(createProof(1, 200, 1)));
+
+    assertThat(process.listDependencies())
+        .as("dependencies after an import with a changed connection id")
+        .contains(lost);
   }
 
   private static String encodeToken(WriteProof proof) {
