@@ -326,7 +326,14 @@ public final class Standby {
                     compactor,
                     highestEpoch));
     Acceptor.listen(platform, self.address(), hello, this::openSession);
-    platform.loop().scheduleRepeatedly(PEER_STATE_INTERVAL_NANOS, this::shareState);
+    platform
+        .loop()
+        .scheduleRepeatedly(
+            PEER_STATE_INTERVAL_NANOS,
+            () -> {
+              witnessedMarkers.repairDeletedFile();
+              shareState();
+            });
   }
 
   /** Recovers the node's store and starts serving. Call it on the event loop. */

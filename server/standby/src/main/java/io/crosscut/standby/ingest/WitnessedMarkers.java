@@ -120,7 +120,6 @@ public final class WitnessedMarkers {
     long offset = previousSlot == null ? endOffset : previousSlot.offset();
     endOffset = Math.max(endOffset, offset + SLOT_BYTES);
     slots.put(id, new Slot(offset, newest));
-    repairDeletedFile();
     try {
       if (file != null) {
         file.write(encodeSlot(id, newest), offset);
