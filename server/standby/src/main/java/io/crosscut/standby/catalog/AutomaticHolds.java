@@ -26,6 +26,11 @@ final class AutomaticHolds {
                 host.getWatermark(),
                 host.getTopology().listAlerts())
             .flags();
+    // The breaks among the decisions repeat the flags of alerts.
+    List<Flag> contentFlags =
+        breaks.flags().stream()
+            .filter(flag -> !host.getTopology().decisions().breaks().contains(flag.historyBreak()))
+            .toList();
     // The floor cannot pass a cut that is not announced, so its hold can wait.
     return flags.stream()
         .filter(flag -> getLastClosedEpoch(flag) <= host.getAnnouncedEpoch())
@@ -38,7 +43,7 @@ final class AutomaticHolds {
                     getLastClosedEpoch(flag),
                     // An alert can flag every restorable cut, so it never replaces the hold of a
                     // break.
-                    sharesIncident(flag, breaks.flags().contains(flag) ? breaks.flags() : flags)
+                    sharesIncident(flag, contentFlags.contains(flag) ? contentFlags : flags)
                         ? 0
                         : selectCut(flag, state.retention(), host)));
   }
