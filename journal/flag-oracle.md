@@ -30,12 +30,14 @@ control block and monotonic time. Both starts get one run id, and only fingerpri
 ## Findings
 
 The half that requires flags passed 700 seeds of release 2.0.0's rules, and failed the scenarios of KB255 and KB294 at their first unclosed cut. The half that forbids them
-failed 13 of 16 seeds with losses. On the first build of rule 21:
+failed 13 of 16 seeds with losses. On the first builds of rules 21 and 23:
 
 | Finding | Result |
 |---|---|
 | An alert's flag replaced the hold of a break. If it started at the first saved cut, nothing was held, and the last closed cut expired | Fixed |
 | So did a break that a promotion had dropped | Fixed |
+| So did an alert's flag after rule 23 had stored it in the topology as a break | Fixed. Two of 150 seeds with only losses and promotions showed it; no fixed scenario does |
+| A divergence's alert started one cut before the provisional hold, so no unflagged cut was left (KB311) | Fixed. The check for it was added because the mutant of that hold survived |
 | A divergence took its last closed cut from two standbys. The third had a later marker, so a closed cut was flagged | Open, and on the safe side. `OperatorSlipScenarioTest` showed it in one schedule, and no seed has |
 | Before `acknowledge`, a wait for an old token of a reseeded source raises an alert from that token's saved epoch. Closed cuts are flagged from the next untracked one | Open, and on the safe side. Rule 21 allows it |
 

@@ -401,3 +401,7 @@ checks each cut, so several assertions below are backed by a stricter check than
 | `OperatorCommandsTest` awaits the hold after the reseed | Accepted: until then that cut is the newest, which never expires |
 | `CommitIndexTest`, `DependencySetTest` | Stricter |
 | `AdmissionTest`'s case for an agent of protocol 3 | Deleted with that code |
+| `TokenRulesTest`, `GenerationControllerTest`, `UnusualManifestTest` | As strict or stricter. Each tests both sides of its new boundary |
+| `ReplacedStandbysTest` (KB297, KB300) | Accepted. Two cases now wait until the topology has the decision, so they do not cover a loss of all standbys right after it. KB300's case gains the dependent write that a flag now needs |
+| `failingBlobReadBlocksEveryCutWithANewBlobUntilItSucceeds` waits for a committed blob | Accepted: an abandoned upload blocks no cut, and the assertions are unchanged |
+| `CommittedStreamsTest`'s case for standbys without a topology | Deleted with the code for protocol 3 |
