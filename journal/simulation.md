@@ -325,3 +325,21 @@ On e5dbf543, 2 of the 6,000 seeds from 91,000,001 failed. On 22049303, 9 of the 
 | 91005575 | One standby lacks a delta | The run waits for replication before it starts the verification that finds the damage. It passes in the other order |
 
 The four P1 seeds pass every other check, the final restores included, in a build without that assertion.
+
+The checker's and the injector's part of these is [corrected](flag-oracle.md#the-ten-open-seeds-of-release-200).
+
+## The range of rules 21 and 22
+
+Seeds 130,000,001 to 130,010,000 ran on b58907d0 with the [oracle](flag-oracle.md): 1.4 billion events, 958,013 cuts, 864 diverged sources and 1,121 promotions. Three failed.
+That commit precedes the catalog's decisions in the topology (rule 23) and the check that found KB311. Two shorter ranges on earlier builds were stopped for a newer one:
+about 1,400 seeds from 110,000,001, and 600 from 120,000,001. Each failed seed passes on its own build with its fix.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 130000096, 120000407 | The product (KB310): a partly deleted snapshot was reopened after a power loss | A sync |
+| 130009970, 120000581 | The checker. All sources and coordinators had lost their disks, so the new key rightly left the old proofs untracked | It compares the keys |
+| 130001546 | The checker. A restored control block placed a marker below a write that the service then recovered, and that cut was rightly flagged | Such a write can be missing |
+| 110000764 | The checker required an alert's flag before its commit | It waits |
+| 110000795 | The checker. The first cut after a move also counts the untracked writes of its unsaved predecessors | That cut may count |
+
+Random seeds rarely combine losses with promotions. After rule 23, 150 seeds with only those and related faults found one more bug twice, and 200 further ones passed with its fix.
