@@ -1,5 +1,6 @@
 package io.crosscut.connector.source;
 
+import io.crosscut.connector.external.CutClosure;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,10 +10,11 @@ public final class SourceLimits {
 
   public static List<String> listWarnings(String sourceName, Source source) {
     List<String> effects = new ArrayList<>();
-    if (!(source instanceof EpochStamping)) {
+    boolean hasClosure = source instanceof CutClosure;
+    if (!hasClosure && !(source instanceof EpochStamping)) {
       effects.add("EpochStamping, so its cuts are not causally closed with the other sources");
     }
-    if (!(source instanceof LossEvidence)) {
+    if (!hasClosure && !(source instanceof LossEvidence)) {
       effects.add("LossEvidence, so a rollback of its data can leave unclosed cuts unflagged");
     }
     if (!(source instanceof TopologyBinding)) {

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.agent.source.SourceContext;
+import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.LogPosition;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.frame.DeltaEncoder;
@@ -21,9 +23,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns a source's records and durable markers into one session's frames, on the source thread. */
 final class TransferReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransferReader.class);
   private static final int MAX_BATCH_BYTES = 2 * Frames.TARGET_BYTES;
 
   /** A backlog needs fewer hand-offs between the threads more than it needs early frames. */
@@ -45,6 +50,7 @@ final class TransferReader {
   private static final Duration LONG_BACKLOG = Duration.ofMillis(1500);
 
   private final long longBacklogEpochs;
+  private final String sourceName;
   private final SourceAdapter source;
   private final MarkerJournal journal;
   private final ClusterProgress progress;
@@ -58,6 +64,7 @@ final class TransferReader {
       SourceContext context, SequenceId sequence, long session, @Nullable DeltaManifest previous)
       throws IOException {
     longBacklogEpochs = LONG_BACKLOG.dividedBy(context.config().getEpochInterval());
+    sourceName = sequence.source();
     source = context.source();
     journal = context.journal();
     progress = context.progress();
@@ -122,6 +129,34 @@ final class TransferReader {
     }
   }
 
+  /**
+   * Adds what the closure of an external source's marker has found. For missing dependencies (rule
+   * 28), the delta depends on a position of its own source that no marker reaches, so the standbys
+   * save its cut only with a break (rule 20). The run id differs in each epoch, so the
+   * acknowledgement of one waives no other.
+   */
+  private void addFindings(MarkerEntry entry) {
+    ClosureFindings findings = requireNonNullElse(entry.findings(), ClosureFindings.NONE);
+    for (long count = 0; count < findings.untrackedWriteCount(); count++) {
+      encoder.acceptUntrackedWrite();
+    }
+    if (findings.missingDependencyCount() > 0) {
+      long epoch = entry.getEpoch();
+      LOGGER.error(
+          "cut {} depends on {} writes that source '{}' lacks, such as {}; the service has lost"
+              + " them, or a token is false",
+          epoch,
+          findings.missingDependencyCount(),
+          sourceName,
+          findings.firstMissingDependency());
+      encoder.acceptDependency(
+          new Dependency(
+              sourceName,
+              0,
+              new Proof(Long.MAX_VALUE, epoch << Integer.SIZE, epoch, epoch - 1, 0)));
+    }
+  }
+
   private void finishDelta(MarkerEntry entry) throws IOException {
     source.requireStreamsInTopology(encoder.getUsedStreamCount(), Topology.MAX_EPOCH);
     // Second, so that it compares the names of at least those streams.
@@ -138,10 +173,7 @@ final class TransferReader {
     if (encoder.needsRunEnds(entry.marker())) {
       encoder.acceptRunEnds(cursor.listRunEnds(entry.marker()));
     }
-    ClosureFindings findings = requireNonNullElse(entry.findings(), ClosureFindings.NONE);
-    for (long count = 0; count < findings.untrackedWriteCount(); count++) {
-      encoder.acceptUntrackedWrite();
-    }
+    addFindings(entry);
     encoder.finishDelta(entry, context, null);
     progress.untrackedWriteCount = encoder.getUntrackedWriteCount();
   }

@@ -10,6 +10,7 @@ import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.RecordBatch;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.marker.MarkerEntry;
+import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.standby.store.BaseStores;
@@ -80,6 +81,7 @@ final class ExternalCutChecker {
     IntervalSet epochs = state.getWatermark().savedEpochs();
     BitSet previousIds = new BitSet();
     long previousEpoch = 0;
+    boolean lacksDependency = false;
     for (long epoch = epochs.findFirstPresent(0);
         epoch <= lastEpoch;
         epoch = epochs.findFirstPresent(epoch + 1)) {
@@ -98,6 +100,8 @@ final class ExternalCutChecker {
           addedIds.stream().mapToObj(id -> writesById.get((long) id)).toList();
       checkClosure(epoch, added, ids);
       checkFreshness(epoch, ids);
+      lacksDependency |= added.stream().anyMatch(ExternalWrite::hasFalseDependency);
+      checkFlag(epoch, lacksDependency);
       if (epoch == previousEpoch + 1 && previousEpoch > 0) {
         checkFindings(epoch, added, countsBefore);
       }
@@ -119,6 +123,20 @@ final class ExternalCutChecker {
             predecessor);
       }
     }
+  }
+
+  /** A snapshot has no tokens, so a false one need not flag the cuts of a later generation. */
+  private void checkFlag(long epoch, boolean lacksDependency) {
+    boolean isFlagged =
+        !CutFlags.create(state.getTopology(), state.getRetention()).listBreaks(epoch).isEmpty();
+    boolean isReseeded =
+        state.getTopology().listSourcesAt(epoch).stream()
+            .anyMatch(source -> source.generations().indexOf(source.getGenerationAt(epoch)) > 1);
+    requireTrue(
+        isFlagged == lacksDependency || (lacksDependency && isReseeded),
+        "rule 28: cut %d is %s",
+        epoch,
+        isFlagged ? "closed, but flagged" : "unflagged, but lacks a dependency");
   }
 
   /** An item on which no write depends is promised only once the log has it. */
