@@ -19,6 +19,8 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | External sources | [closure-rounds](closure-rounds.md), [dependency-token](dependency-token.md) |
 | PostgreSQL | [postgres-wrapper](postgres-wrapper.md), [postgres-markers](postgres-markers.md), [postgres-snapshots](postgres-snapshots.md), [postgres-expiry](postgres-expiry.md) |
 | Kafka | [kafka-cuts](kafka-cuts.md), [kafka-restore](kafka-restore.md) |
+| S3 | [s3-markers](s3-markers.md) |
+| Wrong answers | [election-and-saving-states](election-and-saving-states.md), [environment-faults](environment-faults.md), [flags-from-content](flags-from-content.md), [unpreventable-cases](unpreventable-cases.md), [untracked-writes](untracked-writes.md), [verify-imports-at-a-limit](verify-imports-at-a-limit.md) |
 | Code | [module-layout](module-layout.md), [explicit-states](explicit-states.md), [connector-api](connector-api.md) |
 | Reviews | [design-review](design-review.md), [design-review-backup](design-review-backup.md), [test-changes](test-changes.md), [fault-tests](fault-tests.md), [test-command](test-command.md) |
 | Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md), [coordinator-incarnations](coordinator-incarnations.md) |
