@@ -22,7 +22,7 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | S3 | [s3-markers](s3-markers.md) |
 | Wrong answers | [election-and-saving-states](election-and-saving-states.md), [environment-faults](environment-faults.md), [flags-from-content](flags-from-content.md), [unpreventable-cases](unpreventable-cases.md), [untracked-writes](untracked-writes.md), [verify-imports-at-a-limit](verify-imports-at-a-limit.md) |
 | Code | [module-layout](module-layout.md), [explicit-states](explicit-states.md), [connector-api](connector-api.md) |
-| Reviews | [design-review](design-review.md), [design-review-backup](design-review-backup.md), [test-changes](test-changes.md), [fault-tests](fault-tests.md), [test-command](test-command.md) |
+| Reviews | [design-review](design-review.md), [design-review-backup](design-review-backup.md), [test-changes](test-changes.md), [test-changes-wrong-answers](test-changes-wrong-answers.md), [fault-tests](fault-tests.md), [test-command](test-command.md) |
 | Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md), [coordinator-incarnations](coordinator-incarnations.md) |
 | Security | [mutual-tls](mutual-tls.md), [epoch-authentication](epoch-authentication.md), [fuzzing](fuzzing.md) |
 | Stand-ins | [commit path](standin-commit-path.md), [state store](standin-state-store.md), [transfers](standin-transfers.md), [sessions](standin-sessions.md), [resent-writes](resent-writes.md), [control-block-deletion](control-block-deletion.md), [live-service](live-service.md), [empty-source-disk](empty-source-disk.md) |
