@@ -12,6 +12,7 @@ No fix has been built for KB36, KB38, KB60, KB282 and KB340, or for the remainde
 
 - A divergence can flag a closed cut whose marker only the third standby had. Before `acknowledge`, a wait for an old token of a reseeded source flags closed cuts from the next untracked one (the rest of KB295).
 - KB162 and KB271 remain for untracked writes, and KB255 for an image with memory under a waiver. docs/guarantees.md states them.
+- KB238 and KB300 also remain in part for untracked writes, and no page states that.
 - KB20's repeated pauses of several catalog standbys, and KB61's seeding after a full disk, were not examined, and no argument covers them.
 
 The version is still 2.0.0, so a refused node reads "2.0.0 (protocol 3 to 4)" against "2.0.0 (protocol 5)". Raise it before the release.
@@ -40,6 +41,7 @@ Not tested: AWS, PgBouncer, PostgreSQL 16 and 17, brokers before 4.4, a run with
 | KB68 for standbys, KB72 | Lifted: the seeds inject undetectable standby rollbacks and wide log damage |
 | None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. `PromiseChecker` exempts destroyed cuts below the floor. `promiseOfAnImageDoesNotCount…` runs without relays. No test checks that `TopologyClient` sends its topology epoch, or asserts `OVERLOADED` for transfers and waiting reads |
 | None | The flag oracle has [blind spots](flag-oracle.md#what-it-cannot-see), and four replaced tests are [weaker](test-changes.md#rules-21-and-22). No seed replaces all three standbys. The marker witness has no mutant |
+| None | **A second reader rejected** the oracle's exemption that the first cut after a move may count as untracked (`CutClosure`, `finishesMove`). Correct the count, or narrow and document it. Four more [gaps](test-changes-wrong-answers.md) were accepted |
 | KB37 | `overlappingRestoresDoNotStopExpiry` now needs full standbys. `LostCopyFaults` also exempts consecutive destroyed cuts from the floor on |
 | KB211 | `ScaleTest` applies its bound of 1.5 times only without dependencies, and 3 times with them |
 | KB71, KB73, KB74, KB80 | Lifted; each has its file here |
