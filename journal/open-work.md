@@ -15,6 +15,8 @@ No fix has been built for KB36, KB38, KB60, KB282 and KB340, or for the remainde
 - KB238 and KB300 also remain in part for untracked writes, and no page states that.
 - KB20's repeated pauses of several catalog standbys, and KB61's seeding after a full disk, were not examined, and no argument covers them.
 
+Some code and comments for protocols 3 and 4 remain, such as in `CoordinatorLink`, `WatermarkReader` and the message classes.
+
 The version is still 2.0.0, so a refused node reads "2.0.0 (protocol 3 to 4)" against "2.0.0 (protocol 5)". Raise it before the release.
 
 ## External services
