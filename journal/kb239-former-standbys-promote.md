@@ -21,3 +21,9 @@ backup get no topology, and so save no cut. Status says to erase the former stan
 
 **Open.** Nothing checks that the former standbys were erased, and nothing knows of them if the agents' directories are replaced too. `PromotionSafetyTest.formerStandbysOfATimelineDoNotPromoteIt`
 does that, and is expected to fail.
+
+## A false refusal of a new cluster
+
+The first version took any subscription with an epoch as evidence of a former backup. The agent of a new cluster has epochs too, if it reconnects to all coordinators before one of them has
+admitted the standbys. All three then refused the standbys for good. One system test timed out at its start with that state of the agent, and 4 of 300 simulated starts with pauses and connection resets
+reproduced it. Only an agent's first subscription to a coordinator's process counts now (`FirstStartScenarioTest`). If every coordinator that saw it restarts within that window, the refusal remains, and status names the remedy.

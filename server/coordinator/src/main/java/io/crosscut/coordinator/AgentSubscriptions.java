@@ -84,6 +84,9 @@ final class AgentSubscriptions {
 
   private final Map<String, SourceHistory> admittedSourcesByAgent = new HashMap<>();
 
+  /** Whether the first subscription of each agent to this process had no epoch. */
+  private final Map<String, Boolean> startedEmptyByAgent = new HashMap<>();
+
   private CoordinatorState state = CoordinatorState.INITIAL;
   private Optional<TopologyPatch> lastPatch = Optional.empty();
   private Topology reportedTopology = Topology.NONE;
@@ -175,6 +178,16 @@ final class AgentSubscriptions {
         .map(subscription -> subscription.closure)
         .filter(member -> member.hasJoined(generation, state.getLastEpoch()))
         .findFirst();
+  }
+
+  /**
+   * Returns whether {@code agent} had epochs before it first subscribed to this process. The agent
+   * of a new cluster also has some when it reconnects, which can precede the standbys' admission.
+   */
+  boolean hasEarlierEpochs(String agent) {
+    return !startedEmptyByAgent.getOrDefault(agent, false)
+        && listSubscriptions(Set.of(agent)).stream()
+            .anyMatch(subscription -> subscription.announcedEpoch() > 0);
   }
 
   /** Returns the key that {@code agent} has reported on each open connection. */
@@ -347,6 +360,7 @@ final class AgentSubscriptions {
       switch (message) {
         case SubscribeEpochs subscription -> {
           request = subscription;
+          startedEmptyByAgent.putIfAbsent(agent, subscription.announcedEpoch() == 0);
           sentIncarnation = subscription.promisedIncarnation();
           sentEpoch = subscription.announcedEpoch();
           pushUpdates();

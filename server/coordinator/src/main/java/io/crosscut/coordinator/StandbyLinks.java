@@ -29,7 +29,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The connections to the standbys, and what their beacons prove about their clocks. */
@@ -213,13 +212,10 @@ final class StandbyLinks {
     if (publishedTopology.equals(Topology.NONE)) {
       return Optional.empty();
     }
-    Set<String> agentNames =
+    return Optional.of(
         publishedTopology.listCurrentSources().stream()
             .map(SourceHistory::agent)
-            .collect(Collectors.toSet());
-    return Optional.of(
-        agents.listSubscriptions(agentNames).stream()
-            .anyMatch(subscription -> subscription.announcedEpoch() > 0));
+            .anyMatch(agents::hasEarlierEpochs));
   }
 
   private void handleMessage(String standby, Message message) {
