@@ -5,7 +5,7 @@
 
   <groupId>io.crosscut</groupId>
   <artifactId>crosscut-parent</artifactId>
-  <version>2.0.0</version>
+  <version>3.0.0</version>
   <packaging>pom</packaging>
   <name>Crosscut</name>
   <description>Continuous backup of a database, a queue and an object store to one causally closed cut.</description>
@@ -26,6 +26,7 @@
     <module>server/agent</module>
     <module>server/standby</module>
     <module>server/monitor</module>
+    <module>server/archive</module>
     <module>tools/admin-client</module>
     <module>tools/restore</module>
     <module>tools/audit</module>
@@ -48,6 +49,7 @@
     <module>testing/server-support</module>
     <module>testing/simulation</module>
     <module>testing/bench</module>
+    <module>testing/real-services</module>
     <module>testing/external-tests</module>
     <module>testing/history-check</module>
     <module>testing/system-tests</module>

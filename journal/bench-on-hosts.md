@@ -2,7 +2,7 @@
 
 2027-01-08. Runs on separate machines used a Python harness of 1,195 lines. It parsed workloads again, applied only `kill` and `pause`, took the first
 process for `hottest`, and checked about 900 writes a second of 424,000. So the figures of one machine and of many had different meanings.
-[docs/bench-hosts.md](../docs/bench-hosts.md) describes what replaced it.
+[The benchmark guide](../docs/guides/bench.md#separate-hosts) describes what replaced it.
 
 ## Decisions
 
@@ -78,3 +78,16 @@ For the 103 machines, `standbys` had 39 entries, `load` 20, `database` 12, `queu
 - The order of two writes from different load hosts is checked only against the markers, and a consumed topic cannot use more than one load host.
 - With the observer, the loss window and the checks are lost. A second observer would double the polling of the standbys.
 - The harness's `probe` is gone; `iperf3` and `fio` measure the raw network and disk.
+
+## What the hosts exchange
+
+No host accepts a command. Each derives its nodes, its share of the load and its faults from the two files and the seed. The hosts connect to
+the observer over TLS with the operator's certificate, and the observer stops listening once all have joined.
+
+| Data | Size |
+|---|---|
+| Readiness, the start time, progress, and clock samples | Ten round trips a second for each host |
+| What a fault depends on: the leader, the writes of each stream, whether a node has rejoined | One value for each such fault, which delays it by up to one round trip |
+| The markers of all cuts, to each load host | About 25 bytes for each stream and cut |
+| Restored content, to the load host that wrote it | 20 bytes for each record |
+| Fault times, resource samples, histograms, violations, and the report | Independent of the number of writes |

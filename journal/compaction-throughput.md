@@ -76,7 +76,7 @@ peak. So a `DeltaEntry` now lists the sizes of its frames, which saves reading e
 Compaction now keeps up with the peak, but three standbys saturate the one disk, and **the rise of 25 to 50% misses the limit there**.
 At a third of the peak that disk carries what one standby's own would carry at the peak, and the rise is 4 and 11%.
 
-On [separate machines](../docs/scaling.md), with six cores and a disk for each standby (e21b67c), the `small` workload ran for 100 s at the peak. Disk use levelled off
+On [separate machines](figures-of-earlier-releases.md#separate-machines-and-scaling), with six cores and a disk for each standby (e21b67c), the `small` workload ran for 100 s at the peak. Disk use levelled off
 after 35 s between 2.4 and 3.9 GB, and the three standbys used 5.4 cores against about 3.3 without compaction. The p99 was 212 ms, and was not
 split by compaction. Runs without compaction on other days had 166 to 262 ms.
 

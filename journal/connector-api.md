@@ -79,7 +79,7 @@ had waited there was applied long after its cancellation. Five cases of `SourceF
 
 New connections end the election, whose inspection waits in the same queue. So a writer with a failing source unseals once it holds two standbys' votes again.
 A process that has not inspected its source since its start claims no vote, and a call that hangs without an error occupies the thread. Both still need
-the [manual unseal](../docs/standins.md#sealing).
+the [manual unseal](../docs/reference/standins.md#sealing).
 
 ## The three kinds of source
 

@@ -84,3 +84,18 @@ first 512 of a delta's 1,200 frames.
 
 The last mutant survived twice. The test had left the old leader connected to the rolled-back member, so the gate exposed
 the rollback and the promise had nothing to do.
+
+## The resulting cases
+
+| Case | Result |
+|---|---|
+| One disk is empty or old, even from before a loss of all three | The node catches up from both peers |
+| All three are empty, or a timeline starts | The leader takes the newest topology and the highest epoch from all agents and all standbys (two for a new timeline), and continues above it. Status names a missing standby: start it, with an empty directory if its disk is lost |
+| An old disk that no reachable peer can detect | The same, from all agents. A coordinator that returns with the lost entries discards its log and catches up |
+
+After a restart of the coordinators, an agent with an empty directory can also make the leader wait for all standbys, because it cannot expose an old disk.
+
+A change that only the agent of another source still has is dropped; repeat `topology apply` if `topology show` lacks it.
+
+A leader that is elected with a restarted coordinator first obtains every agent's promise to accept nothing more from
+earlier leaders. No epoch opens until all agents have answered; no cut could be saved without them either.

@@ -14,5 +14,5 @@ The later commit, e188254d, has the second fsync of KB1, the direct reads of KB1
 
 The 0.5 ms at the median fits the second fsync, but no change was measured by itself.
 
-With all fixes (22049303), the [worst window](../docs/performance.md#later-builds) rose by 6% at the full peak on tmpfs, and by 21% through single faults at half of it (medians of three).
+With all fixes (22049303), the [worst window](figures-of-earlier-releases.md#later-builds) rose by 6% at the full peak on tmpfs, and by 21% through single faults at half of it (medians of three).
 The runs used 1% and 6% more CPU time. An earlier comparison through single faults gave 337, 346 and 364 ms for dffd5f36, and 435, 409 and 449 ms for 26a3fcf1.

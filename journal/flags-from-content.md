@@ -25,7 +25,7 @@ Only the options in bold were built.
 **"`acknowledge` waives the listed dependencies" cannot mean equal proofs.** After a rollback, each client process keeps another position of the lost log, and sends it again on each new connection. An idle process, or
 one whose proof a seeded base has merged, would open a break of its own weeks later, and stop all waits. So a listed proof also waives the earlier positions of its run, and a divergence lists the lost tail.
 A snapshot with memory keeps its run, so its later writes can fall below a waived position. The proof's epoch excludes those unless the client has seen no epoch since the break. No standby has a fingerprint of a lost write,
-so that case is a documented limit. `SourceLossesTest.acknowledgedBreakWaivesOnlyTheListedWrites` has both sides.
+so a cut counts as untracked if only a later position waives one of its dependencies. `SourceLossesTest.acknowledgedBreakWaivesOnlyTheListedWrites` has both sides.
 
 **"Since the source was known to be intact" must not reach behind an acknowledged divergence.** The first cut of a reseed is untracked. Any old token of the lost generation would therefore flag every cut since the reseed again.
 Its alert starts at the acknowledged cut instead (`alertOfAnAcknowledgedDivergenceConcernsOnlyLaterCuts`).
@@ -45,3 +45,21 @@ The stand-in no longer reads `forwarded-proofs` and `unconfirmed-losses`, which 
 
 - The provisional hold, because an alert can arrive after the retention, and its source may have only untracked writes.
 - A missing dependency that is reported while an acknowledgement commits extends the old break, and so voids that acknowledgement. A separate break for each report would be exact, but a clone that writes every few seconds would fill the topology.
+
+## The resulting rules for alerts
+
+| An alert is raised when | The source was last known to be intact |
+|---|---|
+| A source diverges | At the last saved cut before its loss. For a disk at another host name, address or directory, at that disk's oldest marker |
+| A clone's log has writes that the writer lacks | When the writer last compared that log, or else at the clone's last marker |
+| A proof of a lost write reaches the service, a wait or a cut | At the saved cut that the proof names |
+| The agent of an old disk or a clone runs, until the writer has compared its log | At that disk's oldest marker |
+
+A lost write is reported once. So a break has no alert of its own if an acknowledged alert has reported its missing writes, or if a flagged promotion has caused it.
+
+Status lists each alert until it is acknowledged, and `restore` and `promote` print those that concern their cut. If that cut is not flagged, it is causally closed, but may
+lack the lost writes. A refused wait raises an alert after a promotion too. If that flags the final cut, it flags the new timeline's cuts as well.
+
+A source can stay down for longer than the retention before its alert. The catalog therefore places a *provisional hold* when the floor passes the oldest cut
+at which such a source was intact, and releases it when every source has shipped again. It is listed with the other holds, and costs disk space as they do.
+If an alert's last closed cut has expired all the same, the oldest remaining cut is held instead.

@@ -40,7 +40,7 @@ A commit can be acknowledged before any partition has it. ListTransactions repor
 The test makes this state permanent with `max.message.bytes = 1`, which refuses the control records.
 
 Under version 1 nothing in the logs links the parts. Counting control records fails, because a retried one is indistinguishable from that of a transaction without data in the partition.
-Such commits count as untracked.
+[Another mechanism](#transactions-of-version-1) keeps those whole.
 
 The design also missed that a commit is a write with its own dependencies. In *send, insert a row, commit*, the record's token lacks the row, and a consumer sees the record only after it.
 
@@ -59,6 +59,13 @@ replays that log, and puts the result into the marker, as it does with settings.
 that log, which precedes every proposal of this cut. A deletion of records waits one cut for the same reason. A dependency on a commit takes that commit alone, because a prefix would bring
 other groups' commits.
 
+That made each commit one closure older than the reported age (KB362). Three remedies were compared on paper. Reporting the previous closure's age adds 100 ms whenever a consumer runs. Letting the other sources read
+their ends again after Kafka's proposal adds a whole round. The chosen one is a step before the first round, in which Kafka only reads the ends of `__consumer_offsets`. It cannot run before the epoch ends,
+because the age starts there. The result returns through the leader with the closure's id, so a deposed leader's request cannot replace it by a later one.
+
+After a group moves back, its earlier commit covers a dependency on the lower one. Including the lower commit is not enough, because a context keeps only the highest offset, so the token of the process that made both does
+not name it. An extension therefore reads the commits that the cut lacks, and counts a dependency on a group with a lower one as untracked.
+
 ## On a running cluster
 
 `PaymentClosureTest` writes a row and then a message, and a consumer stores the message's offset in another row before it commits that offset. Twenty cuts taken at arbitrary times all restored
@@ -76,3 +83,23 @@ One broker with 64 partitions, 300-byte records, four producers with one shared 
 
 The aim is a few milliseconds, so this is a miss. A proposal makes four round trips in sequence, and three more for each pass over transactions; they could be pipelined. Tokens are decoded for
 each record, although a context repeats one until its next acknowledgement. The run did not call `readOpenEpoch`, so each proposal also fetched the whole epoch.
+
+## Transactions of version 1
+
+At first a cut could have part of such a transaction, and counted it as untracked. That is a wrong answer for a transfer between two topics, and librdkafka uses this protocol.
+
+| Option | Result |
+|---|---|
+| Count each partition's committed runs, and align them with `__transaction_state` | Exact, but needs that log's privilege and format, and a starting point at which the counts are known. Not built |
+| Flag each cut with such a commit | Makes the backup useless with one old client |
+| Refuse `transaction.version` 1 | Does not help: a broker of version 2 still serves old clients |
+| Raise every prefix to all commits of the producer, and prove that none is in progress | Chosen |
+
+The proof: the coordinator reports no `PrepareCommit` for the producer, and high watermarks that are read afterwards have no commit of it beyond the prefixes. This passes newer records, so it need not end.
+Only a producer whose commit was just included is examined, so it ends unless the producers commit again within each round. After 2 s the call fails, which costs age and no correctness.
+Three producers that commit without a pause on three brokers pass `KafkaFailoverTest`.
+
+## A commit that overtook its token
+
+One run of `commitDependsOnWhatFollowedTheLastSend` on a loaded machine found no token record after a successful commit, and took 121 s, which is `delivery.timeout.ms`. The likely cause is in the client library: `Sender` evaluates
+`accumulator.hasIncomplete()` before it calls `nextRequest`, so a `send` and a commit between the two let EndTxn go first. The wrapper now flushes the token record before it commits. The race was not reproduced.

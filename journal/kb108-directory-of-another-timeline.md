@@ -24,3 +24,13 @@ has no markers or the backup is a separate one.
 
 **An independent test of the fix.** It upgraded a promoted timeline with the backup down, services first and agents first, and rebooted a host afterwards. It found
 [KB191](kb191-promoted-service-waits-after-upgrade.md), and reproduced one of the gaps as [KB195](kb195-output-of-another-promotion.md).
+
+## The resulting rules
+
+A stand-in and an agent exit with 2 if the `identity` of their directory has another timeline than the configuration. Give the stand-in its promoted
+directory, and the agent an empty one.
+
+A directory from a build of protocol version 3 or lower, or with both `identity` files damaged, has no timeline. An agent's gets that of its stored
+topology. A stand-in's gets it from its agent's last marker or confirmation. From timeline 2 on, a stand-in that has an `[[agent]]` but neither proof
+waits for one before it answers any client. A promoted directory with markers does not wait if the `crosscut.toml` beside it has the
+configured timeline or its cut is of the preceding one, and the agent's directory does not contradict that. One with neither a marker nor a `restore_id` is refused until you run `crosscut adopt`.

@@ -52,7 +52,7 @@ The writes' p50 was 6.4, 6.1 and 6.4 ms against 6.4, 6.5 and 6.5.
 **Two exceptions were narrowed later.** An incomplete token had no proofs, so one such import ended the dependencies of all later tokens of a process. It now has the newest 128
 (`ProofCapacityTest`), and so is as long as a complete one. The `dependencies` file has a copy (`FingerprintArchiveTest`), which costs two more syncs for each trim. The three tests fail without that.
 
-**What remains** is listed in the [guarantees](../docs/guarantees.md#dependencies-of-a-write). A write without a proof cannot be told from an independent one.
+**What remains** is listed in the [guarantees](../docs/design/guarantees.md#dependencies-of-a-write). A write without a proof cannot be told from an independent one.
 
 **At the full peak** the measuring machine's disk was the limit for both builds, so it decides nothing. In three alternating runs each, the worst window was 3,429, 5,880 and
 2,695 ms at dffd5f36, and 2,039, 9,757 and 3,217 ms at 29393f10, without a violation.

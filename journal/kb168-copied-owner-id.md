@@ -15,4 +15,4 @@ unfinished directory must also have the host name and path that the catalog has 
 operator must undo the change, or use `--from-timeline`.
 
 **Limit.** A clone of the whole host cannot be told from its original, and a copy of a finished directory starts without `promote`. Both are
-clones of production, which [one writer](../docs/architecture.md#one-writer-for-each-source) covers.
+clones of production, which [one writer](protocol-details.md#one-writer-for-each-source) covers.

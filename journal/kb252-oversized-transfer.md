@@ -4,7 +4,7 @@
 
 **Cause.** Its own prepares filled the server's 128 MiB for unfinished transfers. That limit was undocumented.
 
-**Fix.** The server tells that case from overload, and answers `INVALID_REQUEST` with the limit and the remedy. docs/client.md states it.
+**Fix.** The server tells that case from overload, and answers `INVALID_REQUEST` with the limit and the remedy. docs/guides/client.md states it.
 Admitting the transfer was rejected, because its locks could then exhaust the heap.
 
 **Test.** `OversizedTransferTest`.

@@ -4,7 +4,7 @@
 
 **Symptom.** A program that used `ServiceDirectories.fromConfig`, as the manual of 1.0.0 says, did not link with today's jars.
 
-**Cause.** Its artifact and package were renamed, and so were those of `ConfigFiles`. The changelog did not say so, and `docs/client.md` kept the old artifact.
+**Cause.** Its artifact and package were renamed, and so were those of `ConfigFiles`. The changelog did not say so, and `docs/guides/client.md` kept the old artifact.
 
 **Fix.** The changelog has the upgrade step, and the manual names both classes and their artifacts. No class is kept under its old name.
 

@@ -11,4 +11,4 @@
 **Cost.** Those merges write more. The files of earlier runs still free no space.
 
 **Status stays `healthy` beside the marker.** That is right for the backup, whose cuts come from the log. A seeding reads the state, and so stops all cuts with
-`source_damaged`, as [documented](../docs/damage.md#at-a-source). `reseed` does not check the marker first.
+`source_damaged`, as [documented](../docs/guides/damage.md#at-a-source). `reseed` does not check the marker first.

@@ -1,5 +1,7 @@
 # KB38, KB57, KB59: limits of the network between standbys
 
+KB57 and KB59 were fixed later; see [send-path.md](send-path.md).
+
 **Found by** runs on separate machines ([direct-frames.md](direct-frames.md)). The figures here are simulated, at a load of 4 MB/s, and each bug has an expected
 failure in `StandbyBandwidthScenarioTest`.
 

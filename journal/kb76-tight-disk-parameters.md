@@ -8,7 +8,7 @@
 | Two full standbys | Random clients, 5.5 MB, window under 2 s | 0.5, 0.7 and 2.8 s; 5.0 to 5.9 s at the fixed rate | The test was wrong |
 | Reserve | 3.4 MB, never `full` | 3 of 3 saved no further cut | An instance of KB105 |
 
-**Why the first two were wrong.** The [documented size](../docs/architecture.md#compaction-and-scrubbing) is three times the live data of 1.5 MB, and the deltas: 7.1 MB with the outage's
+**Why the first two were wrong.** The [documented size](protocol-details.md#compaction-and-scrubbing) is three times the live data of 1.5 MB, and the deltas: 7.1 MB with the outage's
 2.6 MB, and 9 MB with twice a retention of 30 s. Below that, a standby may be full. The product then promises that cuts resume, not that they stay fresh.
 The present cases are below that size too, and each fails without its fix.
 

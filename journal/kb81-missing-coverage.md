@@ -8,4 +8,4 @@
 | The simulator cannot copy a running process | Open. `MemorySnapshot` restores a disk and a control block, but not a process's heap |
 | `WaitTest` closes the clients that saw the lost write | Right: its first phase must have no evidence. `ClientEvidenceTest` has clients that present it |
 | `LifeCycleTest` did not check the digest of an unexpectedly successful restore | Closed: that restore must fail or have the held digest |
-| The only clean range of 100,000 seeds had guided the fixes | [docs/simulation.md](../docs/simulation.md) reports a range that guided none |
+| The only clean range of 100,000 seeds had guided the fixes | [docs/design/simulation.md](what-the-checks-cover.md#simulation) reports a range that guided none |

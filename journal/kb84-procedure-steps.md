@@ -6,7 +6,7 @@
 
 **Cause.** The documents omitted these steps.
 
-**Fix.** They have them, and the example has an Alertmanager. docs/failover.md describes `recover` for two standbys.
+**Fix.** They have them, and the example has an Alertmanager. docs/guides/failover.md describes `recover` for two standbys.
 
 **Test.** `DocumentedProceduresTest`, whose two cases were expected failures. They read the documents, and do not run the procedures.
 

@@ -63,3 +63,9 @@ base. So a journal never offers a generation's first marker as its oldest one, u
 
 The simulation found two faults in my first version. If the standbys lacked a marker from before the damage, the agent asked for ever for the delta before
 its oldest marker; it now reseeds after 3 s. And a journal that lost its only batch looked like a new one, because the source's record of the journal lagged by a batch.
+
+## The resulting check of each marker
+
+For each batch of markers, the agent syncs their last epoch to `placed-epoch`, before and after it journals them, and then checks that the last run in `history` is that of its
+control block. A server with a new block writes `history`, and then opens an epoch above `placed-epoch`. So either the markers are discarded, or
+every later write is outside their cuts. The check needs no running server.

@@ -42,7 +42,7 @@ group, which was not measured.
 
 ## Cost
 
-[monitoring.md](../docs/monitoring.md#cost) has the figures. Starting the server takes 25 to 35 ms of CPU. A catalog
+[earlier-figures.md](earlier-figures.md#monitoring) has the figures. Starting the server takes 25 to 35 ms of CPU. A catalog
 node among 30 standbys used 0.027 cores when scraped every 3 s and 0.021 at 15 s, so most of that is the upkeep of 30
 idle connections, not the scrapes.
 

@@ -22,7 +22,7 @@ Run A must resume unaided and unflagged, so run B does too. Likewise, until the 
 link down, where P5 makes it accept writes. So a window remains after a switchover, and a promotion that hears no agent cannot know of a break.
 
 Evidence leaves the host once for each marker, not with each message. That widens the undetected case to about 300 ms, and to
-the whole outage if all three coordinators restart while the link is down. [docs/guarantees.md](../docs/guarantees.md#limits-with-an-old-source-disk) states the limits.
+the whole outage if all three coordinators restart while the link is down. [docs/design/guarantees.md](../docs/design/guarantees.md#limits-with-an-old-source-disk) states the limits.
 
 ## Waiting
 

@@ -107,3 +107,11 @@ reports a break, as it does during a reboot, and the source withdraws that break
 
 - The simulator cannot copy a running process. Its memory snapshots restart the processes in the same boot, and one scenario gives two agents the same random numbers.
 - Seeded runs stop a copy with the source's host name before it could rightly win, so that the checker needs no excuse. Only fixed schedules cover a clone that starts with every marker.
+
+## Background writes of an idle clone
+
+With `retention`, a queue writes a trim record for messages that are older, up to 1/16 of the retention or half a
+second late. Age is measured on the monotonic clock, and starts again from zero when the server restarts.
+
+A server with an `[[agent]]` may be an idle clone. So a queue trims only while it takes writes or its cuts are saved, or for a read, which waits up to 250 ms for
+an overdue trim. A database recovers no transfer until its first write, a read of a locked row, or its agent has been the writer in this boot.

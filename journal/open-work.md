@@ -5,36 +5,67 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 
 ## Open bugs
 
-The README's [known issues](../README.md#known-issues) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
-file `kbNNN-*.md` here, or is in [flags-from-content.md](flags-from-content.md). The next free id is KB360.
+The [known issues](../docs/known-issues.md) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
+file `kbNNN-*.md` here, or is in [flags-from-content.md](flags-from-content.md). The next free id is KB550.
 
-No fix has been built for KB36, KB38, KB60, KB282 and KB340, or for the remainders of KB30, KB105, KB107 and KB180. These have no test:
+No fix has been built for KB36, KB38, KB60 and KB282, or for the remainders of KB30, KB105, KB107 and KB180. These have no test:
 
 - A divergence can flag a closed cut whose marker only the third standby had. Before `acknowledge`, a wait for an old token of a reseeded source flags closed cuts from the next untracked one (the rest of KB295).
-- KB162 and KB271 remain for untracked writes, and KB255 for an image with memory under a waiver. docs/guarantees.md states them.
+- KB162 and KB271 remain for untracked writes. docs/design/guarantees.md states them.
 - KB238 and KB300 also remain in part for untracked writes, and no page states that.
+- KB11 and KB12 were closed by the report of untracked writes, not by a flag.
+- No seed injects an overload, and none runs through the audit log.
+- A standby without any key verifies no MAC. The key precedes the first cut, but no acknowledgement waits until it is stored.
 - KB20's repeated pauses of several catalog standbys, and KB61's seeding after a full disk, were not examined, and no argument covers them.
 
-Some code and comments for protocols 3 and 4 remain, such as in `CoordinatorLink`, `WatermarkReader` and the message classes.
+## Access
 
-The version is still 2.0.0, so a refused node reads "2.0.0 (protocol 3 to 4)" against "2.0.0 (protocol 5)". Raise it before the release.
+Not built: encryption of the standbys' data, TLS and authentication for metrics and the dashboard, signed drill reports, and a dashboard with followers, the archive and untracked writes.
+The audit log omits `restore --archive`, `adopt`, certificates and the end of a restore. No test asserts its entries for a rewind, rebuild, `recover`, or changes of the topology, retention or archive.
+A restore key can end other readers' leases, and after a fleet's promotion every role can read that timeline's epoch key.
 
 ## External services
 
 In this order:
 
-1. **Wrong answers.** PostgreSQL: commits that are lost under `synchronous_commit = off`, or by promoting the wrong quorum member before a marker passes the fork, flag nothing. S3: lost data is found only by the next
-   listing; MinIO hides `a/b` from a seeding while `a` exists; on AWS, a multipart upload that completes during a seeding can precede its last dependencies. Kafka: transactions of clients before 4.0 can be partial (counted as untracked).
-2. **One closure needs every source** ([closure-rounds.md](closure-rounds.md#not-solved)). While one fails or seeds, no log is released, and status blames the healthy sources with "no coordinator has announced epoch N".
-   `TransferReader.readBatch` also loops while S3 hashes a large object, which delays closure rounds. Every seeding makes S3 list its whole bucket.
-3. **Agents on several hosts** (rule 29). `MarkerEntry` is the same from any agent. Missing: resuming from the standbys' last marker without a journal, a policy in place of `CopyPolicy`, and takeover on missing progress.
-4. **`wait`.** Each connector has a pure coverage function (`WalPosition`, `CutCoverage`, `S3Position`), and nothing calls it. Status lacks the age of all objects (`ItemCoverage`).
-5. **`demo`, `bench` and `local up` with `--services real`.** The test servers are in main scope for them. MinIO refused a distributed set-up on loopback, so `S3Server` is one node.
-6. **A new PostgreSQL base without a gap** ([postgres-expiry.md](postgres-expiry.md)) needs several bases in one generation. Standbys also never shrink a compacted topic.
-7. **Latency.** The loss window and throughput are unmeasured. A closure step took 8 to 20 ms (Kafka) and 27 ms (S3) at p50, and the JDBC wrapper added up to 3.3 ms at p99, all on a loaded host. S3 ships nothing before its marker, and PostgreSQL little.
-8. Every node has all connectors' jars on its class path. Snappy extracts its library into the temporary directory. `ArchitectureTest` does not see the connectors' modules.
+1. **Wrong answers:** KB400 (a time or fingerprint in the stored token would end it) and KB363. A PostgreSQL replica that `addresses` lacks and that the agent never saw connected can still reveal a lost commit without a flag; that has no test.
+   A wait relies on clocks within 5 s after a loss. No cluster test waits for a lost Kafka record.
+2. **KB541 first:** one stall without an end, whose logs were not kept; four further runs did not repeat it. The takeover's excuses in `ProgressMonitor` and the S3 agent's shorter Kafka timeouts are the newest code on that path.
+   **Freshness through faults** ([real-services-faults.md](real-services-faults.md), [final-measurements.md](final-measurements.md)): the target of 500 ms beyond a service's outage is missed. Beside a throttled broker a closure takes 3 to 5 periods,
+   so closures would have to overlap. Page images saturate the scaled link after a PostgreSQL promotion. No test forces a new Kafka leader's low end in a fetch, or covers rule 12 without a check of each reported marker ([test-changes-final.md](test-changes-final.md)).
+3. Runs of earlier builds on overloaded machines had understated ages and write stalls. They were attributed to two later fixes and to the load, but not replayed. Real servers bypass the emulated disk, clock and network.
+   No test has a silent journal broker for the S3 agent, or the Kafka cursor's pause.
+4. **A new PostgreSQL base** ([postgres-expiry.md](postgres-expiry.md)) crosses the link, starts again after a takeover, and reports a failure only in the log. Its link bytes and its effect on the window are unmeasured, and neither
+   `EndObserver` nor `StagedUploads` runs in the simulator. Standbys never shrink a compacted topic.
+5. **Takeover** ([takeover.md](takeover.md)) is timed only in the simulator, and saturated CPUs still cause one (KB366). The closure that ends a gap blocks the other sources, a lost writer repeats its seeding, and every seeding makes S3 list its whole bucket.
+   By reading, two agents can hash one marker differently if one lacks the next epoch's record, which causes a reseed. `MarkerFollower.continuesJournal` has no mutant, and no test has a lost write during a long absence.
+6. **No failover onto hosts,** and no warm copy of Kafka or S3: the connectors lack `PlacementSupport`, and `HostNodes` starts only `crosscut` nodes. `init` writes only stand-in tables. A drill does not read back what it loads.
+7. The comparisons with streaming replication, a Kafka mirror, rclone and pgBackRest have not run.
+8. Every node has all connectors' jars on its class path. Snappy extracts its library into the temporary directory. `ArchitectureTest` does not see the connectors' modules. The Python package has no asyncio wrappers or wait client.
 
-Not tested: AWS, PgBouncer, PostgreSQL 16 and 17, brokers before 4.4, a run without root, and a false token on real servers. Nobody but their authors has tried to break the connectors.
+Kafka producers of transaction version 1 that always commit again within a round delay the cuts. Not tested: AWS, PgBouncer, PostgreSQL 16 and 17, and brokers before 4.4.
+
+## Failover
+
+- [Speed](failover-speed.md): `promote` took 3.1 to 4.7 s against 3, and the first cut 2.2 to 9.3 s more against 5, on a loaded machine. A failback copies all data, and promoted agents seed it again. A rewind restores cold (rule 31's checkpoints are not built).
+- A host verifies its warm copy only at its start, and serves no metrics. One that is lost after the placement is final needs a new timeline. After a promotion, an edit goes into two files on each host.
+- A held cut that only the archive has cannot be promoted. An unacknowledged break after a rewind's cut flags the new timeline too.
+- The list of dependents is a superset, and lacks PostgreSQL's writes. A partial restore of a shard reads all database sources, and a key prefix takes no queue, S3 or PostgreSQL source.
+- A follower is listed only from its first applied cut. A shared region is inferred from a round trip under 4 ms.
+- Not tested: a rewind to a flagged cut or in the seeds; an undone rewind on real processes; a rebuild in the simulation, after a kill or with `--cut`; a partial restore after a kill or on real servers; the limit of 256 followers.
+  The simulation of rule 30 commits its promotions without the fence. Only `RunbookTest` fails back, and it is skipped without user namespaces.
+
+## History
+
+In this order:
+
+1. KB501, and one [run with PostgreSQL and evicted layers](final-check.md) that left 200 MB standbys full for 180 s without a known cause. With Object Lock, a hold locks whole segments until its end (`CutLocks.listPackEnds`), which costs space.
+2. **[Evicted layers](layer-eviction.md)** are never merged, so a restore replays their garbage. A seeding, and so a backup after a promotion, needs room for the whole source. They are not tested on S3 or real servers, or with a fleet's
+   failover, a rebuild or a rewind. The real trigger and the fix of the compaction's reserve have only the benchmark.
+3. **No disk budgeting has been deleted.** Without an archive a merge needs room for the source's live data, so KB37, KB105 and KB107 remain. The standbys' own readers do not use `HistoryReader`.
+4. "Written at most twice" failed for 2% of the epochs, because nodes chose different boundaries (rule 32). Device writes were 2.6 times the shipped bytes. A growing state has run at 7% of the peak.
+5. The archive's index is rewritten whole, and at the peak would reach its limit of 256 MB within two years. Three uploads run at once. Extending locks blocks new deltas. Merged layers repeat their deltas.
+6. With 30 million archived cuts, the standbys held only 20,000. Not tested: AWS, NFS, and archiving beside the peak's load. One outside check had 3 outdated ages in 10,194, probably from a starved `status`.
 
 ## Checks that are weaker than they should be
 
@@ -43,12 +74,17 @@ Not tested: AWS, PgBouncer, PostgreSQL 16 and 17, brokers before 4.4, a run with
 | KB68 for standbys, KB72 | Lifted: the seeds inject undetectable standby rollbacks and wide log damage |
 | None | `GroupImage.isFullAfterExpiry` accepts a reseed from 5/8 of a disk instead of 3/4. `PromiseChecker` exempts destroyed cuts below the floor. `promiseOfAnImageDoesNotCount…` runs without relays. No test checks that `TopologyClient` sends its topology epoch, or asserts `OVERLOADED` for transfers and waiting reads |
 | None | The flag oracle has [blind spots](flag-oracle.md#what-it-cannot-see), and four replaced tests are [weaker](test-changes.md#rules-21-and-22). No seed replaces all three standbys. The marker witness has no mutant |
-| None | **A second reader rejected** the oracle's exemption that the first cut after a move may count as untracked (`CutClosure`, `finishesMove`). Correct the count, or narrow and document it. Four more [gaps](test-changes-wrong-answers.md) were accepted |
+| None | [Several tests](test-changes-speed.md) became weaker with the speed work |
+| None | Second readers accepted [four gaps](test-changes-wrong-answers.md), and found [several weaker checks](test-changes-features.md) |
 | KB37 | `overlappingRestoresDoNotStopExpiry` now needs full standbys. `LostCopyFaults` also exempts consecutive destroyed cuts from the floor on |
 | KB211 | `ScaleTest` applies its bound of 1.5 times only without dependencies, and 3 times with them |
 | KB71, KB73, KB74, KB80 | Lifted; each has its file here |
 | KB68 for sources, part of KB75 | Lifted: the seeds inject one unnoticed disk rollback of a source without an earlier loss, and excuse no `UNPROVEN` after a seeding. |
 | KB70, KB75 to KB79, KB81 | Partly lifted. The seeds still avoid KB17 and KB22, and excuse KB61. The latency checks on real processes stay statistical, the workloads at the peak keep their schedules, and emulated power loss reaches no reused segment |
+
+No test forces the race between a restore's listing and deletion of sources, which failed `RewindTest` once. Nor does one force [a new Kafka leader's stale end offset](test-command.md#real-servers-and-a-hundred-mutants), the inferred cause of a failure of `KafkaFailoverTest`. With the workload of `TightDiskScenarioTest` 10 s longer, a standby became full in two of six seeds; nobody examined that.
+After a change of the schedules, copy the catching seeds from `target/test-logs/mutants.log` into the mutants' `First seed:` lines.
+The set-up of `reseedsWhenThePreviousGroupLosesABaseThatTheNewGroupNeeds` depends on the floor's last step. No test forces the prepared rows that a rewind lists. No long range of seeds has run with layers, takeover or the archive.
 
 ## Leads
 
@@ -65,6 +101,7 @@ None of these is reproduced on a quiet machine.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
 - **Damaged stand-ins:** neither status nor `reseed` [checks `state/damaged`](kb293-value-files-of-a-damaged-store.md).
 - **Returning standbys:** one that returns between a promotion's fence and its commit may [still discard the dropped cuts](kb284-return-before-the-commit.md).
+- **The demo** sizes its load by the cores, not by the free ones. At a load average of 88 it completed 95% of its writes, and failed.
 - **Tests:** the statistical P5 checks of `BenchTest` fail at load averages of about 80 and above ([write-stall.md](write-stall.md)). Emulated power loss never
   reaches a [reused log segment](segment-reuse.md).
 
@@ -72,21 +109,23 @@ None of these is reproduced on a quiet machine.
 
 | Case | State |
 |---|---|
-| p99 window 160 ms | Met in two of four runs. The standbys' fsync is the largest gap |
+| p99 window 160 ms on one disk | Seconds, whenever [the disk slows](slow-disk.md). The stand-ins write each byte 1.9 times; [compressed logs](log-compression.patch) save 18%. The third copy's pause has not run on real processes with faults |
+| The new [send path](send-path.md) | Halves the worst window of `slow-standbys.toml` on one machine, to 301 to 344 ms against a target of 300. On noisy separate machines [its tail may be worse](where-the-time-goes.md). It has 86 constants, against 30. `burst.toml` has not run with it at full scale or on real TCP |
+| Worst window of `single-faults.toml`, 300 ms | 342 to 521 ms, from a killed agent |
 | Age 200 ms; 70 ms with 10 ms epochs | 205 to 263; 87 |
-| 4 cores | About 5 in `peak.toml`, and 3.6 once the JVMs are warm |
+| 2.3 cores; 2% of one when idle | 4.8 to 5.0 while the backup keeps up; up to 13% ([wake-ups.md](wake-ups.md)) |
 | `burst.toml` and `stragglers.toml` on one virtual disk | Miss their limits [when the disk slows](burst-page-cache.md); pass on tmpfs. The stand-ins write each small object twice, which is the next traffic to remove |
 | `burst.toml` on real TCP | One of three runs reached 1.24 times the bound |
 | `burst-resets.toml` | An agent's memory grew to 515 MB, against a limit of 458 |
-| `slow-standbys.toml` | The start of a cap raises the window to 634 to 718 ms at a quarter of the peak, against a target of 300 ([KB56](kb56-slow-standby.md)) |
 | A second standby fails during the first one's repair | No cut until the repair ends |
 | Catch-up at 95% of the link | 94.6 and 97.9% emulated; 95% on real TCP |
 | Compaction adds at most 10% to the p99 | +3% in `bounded-disk.toml`; +25 to 50% near the peak on one disk ([compaction-throughput.md](compaction-throughput.md)) |
 | Restore at 80% of a copy | 17 to 50% ([restore-at-20-gb.md](restore-at-20-gb.md)) |
-| Ten times the peak | p99 age 322, 404 and 1,205 ms against 300 ([scale-out.md](scale-out.md)) |
+| Ten times the peak | Not carried: p99 window 7.7 s, with 58% of the writes. The services spend half of their time on [dependencies](kb211-dependency-traffic.md) |
+| One group at 1 GB/s; 5,000 streams on 500 sources | Not run |
 | Write latency, 0.5 ms at p99.9 | Cannot be resolved on machines whose runs differ by 10 ms |
-| All agents restarted | No cut for about 4 s after their start |
-| Saturated CPUs | Start and recovery take tens of seconds ([overload.md](overload.md)) |
+| All agents restarted | A worst window of about 4.5 s, against 1.5; the same for all standbys |
+| Saturated CPUs | The window reaches 10 s with 61 processes ([overload.md](overload.md)). Not run with 90, and the recovery is unmeasured |
 
 ## Not run
 

@@ -42,3 +42,30 @@ Single runs, extended to 70 s. The old code ran only for the original 35 and 38 
 The cluster and the runner used 3.6 and 3.95 of the four cores.
 So both make progress, but neither passes in its original duration on four shared cores. The 18 s in which cuts advanced only as fast
 as time are not explained.
+
+## Work for each epoch
+
+With about 90 processes on one overloaded machine the window grew to 118 s. To reproduce it, 27 sources (61 processes) ran on eight cores with 400 payments a second, and
+60 busy loops joined them for 18 s. Each runnable thread had a tenth of a core.
+
+The standbys' event loops were always runnable. In a profile a quarter of their samples was in receiving frames, mostly in decoding manifests, which grow with
+sources times clients. That work depends on the number of epochs, not on the bytes that the services commit. Once ten epochs a second exceed a loop's share, the
+backlog of epochs grows with time. The dependency check makes it worse: it has 16 cuts in flight, and each needs two passes through that loop's queue. This probably
+also explains the 18 s above.
+
+| Option | Verdict |
+|---|---|
+| Make an epoch cheaper | Moves the threshold, and leaves the growth beyond it |
+| Lengthen epochs whenever many are unsaved | An outage of the link would then coarsen the history for no gain |
+| **Lengthen them only while two catalog standbys report late timers** | The leader keeps five epochs unsaved, and opens one at least every 2 s |
+
+| One run each | Window at 10, 20, 30, 40 and 50 s, in s | Write latency p50, s |
+|---|---|---|
+| Fixed interval | 7.7, 13.6, 18.3, 22.8, 14.1 | 16.7 |
+| Longer epochs | 5.5, 9.1, 4.9, 3.7, 7.0 | 15.2 |
+
+Those eight cores are overloaded even without the busy loops. With seven sources they are not: 100 busy loops raised the window to 4.4 s, and it was under 1 s within 2 s of their end,
+without longer epochs.
+
+Standbys outside the catalog group send no beacons, so their overload lengthens no epoch. Limits that count epochs, such as the lead of one agent over another, span
+more time while epochs are long.

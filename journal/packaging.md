@@ -52,7 +52,7 @@ The usual hardening breaks three mechanisms. `RemoveIPC`, `DynamicUser` and `Run
 Separate users or process namespaces stop the spare from killing a hung agent. `ProcSubset=pid` hides the boot id. Without those,
 `systemd-analyze security` rates each unit 1.7. One prefix drop-in holds the settings, instead of seven copies.
 
-The units pass `systemd-analyze verify`, but have not run under systemd. The commands of docs/install.md ran on seven network and
+The units pass `systemd-analyze verify`, but have not run under systemd. The commands of docs/guides/install.md ran on seven network and
 mount namespaces, with mocks of `ssh`, `sudo` and `systemctl --now` that started each `ExecStart` as the user `crosscut`; five hosts skipped the
 start-up cache. The cluster became healthy, and the warm copy was promoted. The system call filter and the file system protection are untested.
 

@@ -6,7 +6,7 @@
 
 The flush position misses asynchronous commits. The insert position can stay unflushed. Streaming delivers WAL that no replica has. So the agent commits a message of its own, a *probe*,
 with `synchronous_commit = on`, and ends the marker at that message. It probes an idle server too: only the replica's confirmation tells an idle primary from a deposed one.
-Without synchronous replicas it also asks the other servers for their timeline each second.
+A thread for each server also asks for its timeline. Before that, a paused primary blocked the probe for all of `timeout_ms`, whenever its successor came.
 
 - The server reports a canceled wait for the replica as a success with a warning, so any warning fails the probe.
 - A backend that waits for a replica does not notice that its client has left. Each timeout would leak one, so a new session ends its predecessors.
@@ -22,9 +22,8 @@ So an extension goes to the first record end that covers the dependency, and the
 
 ## Failover
 
-A client's position includes other sessions' unflushed WAL, so after a crash or failover it can be beyond the end without any loss. It is clamped to the fork, or to the end of recovery
-(`pg_last_wal_replay_lsn()`) if it is within `wal_buffers` and one segment of that. Clamping is right only if no visible commit was lost. Each position therefore records whether its probe was replicated, and any
-other fork is a divergence, unless the record before it is a shutdown checkpoint. What remains undetected: `synchronous_commit = off`, and promoting the wrong member of a quorum when no marker is past the fork.
+Each position records whether its probe was replicated. Any other fork is a divergence, unless the record before it is a shutdown checkpoint. [postgres-lost-commits.md](postgres-lost-commits.md) treats the tokens that reach
+beyond a fork or a recovery.
 
 Slots are not replicated, so the agent keeps one on every server. It advances them with `pg_replication_slot_advance` and streams without them: an active slot would exclude a second agent until `wal_sender_timeout`.
 

@@ -1,7 +1,7 @@
 # Restore at 20 GB
 
 **Problem.** After the [redesign](restore-redesign.md), a restore reached 16 to 63% of the speed of a copy, against a target of 80%,
-and had not been measured at 20 GB. **The target is still missed**; docs/restore.md has the figures. This work removed wasted disk
+and had not been measured at 20 GB. **The target is still missed**; docs/guides/restore.md has the figures. This work removed wasted disk
 traffic, and found no large saving of CPU time.
 
 Unless noted, times are from `scripts/benchmark-restore` on a 32-vCPU VM that ran nothing else. Variants alternate, and every run is listed.

@@ -1,7 +1,7 @@
 # Less work for each restored row
 
 **Problem.** After [the first round](restore-speed.md), 20 GB of rows took 33 s and 490 CPU seconds, and 7 GB of the
-peak workload took 30 s. **The target of 80% of a copy is still missed**; docs/restore.md has the figures.
+peak workload took 30 s. **The target of 80% of a copy is still missed**; docs/guides/restore.md has the figures.
 
 All changes together, alternating with e950f00 on 1.9 GB of the peak workload: 11.6, 9.7 and 7.4 s before, and 6.4, 6.3
 and 4.6 s after. The VM's host was contended. The later commit also has the binary wire codec, and the two were not

@@ -1,7 +1,7 @@
 # The speed of restore
 
 **Problem.** The target is 80% of the speed of a copy. The first restore (a8faf0e) took 6.2 to 7.4 s for 2 GB of rows,
-56 s for 20 GB (one run), and 21 to 22 s for 2 GB of objects. **The target is missed**; docs/restore.md has the figures.
+56 s for 20 GB (one run), and 21 to 22 s for 2 GB of objects. **The target is missed**; docs/guides/restore.md has the figures.
 
 ## Roofline
 

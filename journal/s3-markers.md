@@ -47,10 +47,25 @@ Bucket notifications were not built. They need settings on the server, differ be
 
 ## Seeding
 
-A snapshot is the newest version of each key before a second of the server's clock. `openSnapshot` reads the journal's end and then waits for that clock to tick. The first
-listing runs during the seeding, and would ship the last `max_upload_s` of objects again. It therefore skips versions whose key the snapshot has yet to list.
+A snapshot is the newest version of each key before a second of the server's clock. `openSnapshot` reads the journal's end and then waits for that clock to tick. The snapshot adds its versions to the cache,
+so the first listing ships none again.
 
-On a server that dates a multipart upload by its start, one that completes during the seeding can be in the snapshot before what its last parts depend on. MinIO dates it by its completion.
+On a server that dates a multipart upload by its start, one that completes during the seeding can be in the snapshot. Its intent precedes it in the journal, so a marker that follows the snapshot's last page has its
+dependencies. The source refuses an earlier marker. An earlier version placed markers during the seeding, and had that defect.
+
+## Lost data
+
+The listing found an old disk only after up to `listing_interval_s` and two passes, and the cuts of that time mixed two histories without a flag. A version that was gone before it was read caused an
+automatic reseed, which accepted the loss without a flag too.
+
+| Option | Result |
+|---|---|
+| A version that the agent writes, as the PostgreSQL connector does | Needs a write privilege on production's bucket |
+| Check all recent versions after a broken connection | A load balancer hides the restart |
+| One HEAD for each marker, of the newest version in the cut | Chosen. An old disk lacks a suffix of the writes, so it lacks that one |
+
+The check follows the reading of the new versions. Any other loss is still found by the listing, which now flags the cuts since the start of the previous pass. An absent version counts as expired only if it
+is older than `max_upload_s` and its key has a newer one.
 
 ## The wrapper
 
@@ -63,5 +78,6 @@ key in the rest of the journal. Such an intent can belong to a later write of th
 - That the SDK leaves the keys of delete markers URL-encoded. Version 2.59.7 decodes them, and decoding twice lost deletions of keys with a plus sign.
 - That an interceptor sees a copy's `sourceBucket` and `sourceKey`. The client has already folded them into `copySource`.
 - That a quiet batch deletion could look up its delete markers afterwards. They then counted as untracked, so the wrapper asks for the full reply and hides it.
-- That a listing has every key. MinIO omits `a/b` while `a` exists. Finding those would take a request for each key, so it is a stated limit.
+- That a listing has every key. MinIO omits `a/b` while `a` exists. A second guess was that a listing of the prefix `a/` or `a/b` shows it; both are empty (January 2025). So no seeding can find it. What can be right is closure: an old version counts as listed only
+  if no object hides its key (`HiddenKeys`, one cached HEAD for each directory), and is otherwise a missing dependency.
 - That four MinIO nodes can run on loopback. In a container, MinIO waits for each address to resolve to another one, so the tests use one node.

@@ -2,7 +2,7 @@
 
 2027-01-08. The goal was 4.24 million writes a second, a p99 reported age of at most 300 ms, at least 80% of the smallest run's throughput per
 machine, and a window under 1 s through a coordinator's and a standby's failure. **The rate and the efficiency were reached, the age was not, and
-the window held in one of three runs.** [docs/scaling.md](../docs/scaling.md) has the tables of [the second measurement](#the-second-measurement); [separate-machines.md](separate-machines.md) has the harness.
+the window held in one of three runs.** [docs/design/scaling.md](figures-of-earlier-releases.md#separate-machines-and-scaling) has the tables of [the second measurement](#the-second-measurement); [separate-machines.md](separate-machines.md) has the harness.
 Times are ms, p50 / p99 / maximum of the observed window without a fault. Every row is one run.
 
 ## Three times: the tail is forwarding

@@ -121,7 +121,7 @@ I discarded the runs that were in progress, and two finished ones whose loaders 
 
 ## Before and after the speed work
 
-Window in ms, p50 / p99 / maximum. Each figure is one run, and the two columns ran on different machines. [docs/scaling.md](../docs/scaling.md) has the rest of the second.
+Window in ms, p50 / p99 / maximum. Each figure is one run, and the two columns ran on different machines. [docs/design/scaling.md](figures-of-earlier-releases.md#separate-machines-and-scaling) has the rest of the second.
 
 | Case | First (e14eb66 to 0d88385) | Later (f3e45b6) |
 |---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 Tests on real processes see few fault schedules, and cannot replay one. The races of rules 3 to 6 are
-microseconds wide. [docs/simulation.md](../docs/simulation.md) says what runs and what is checked.
+microseconds wide. [docs/design/simulation.md](what-the-checks-cover.md#simulation) says what runs and what is checked.
 
 ## Races inside a task
 
@@ -343,3 +343,14 @@ about 1,400 seeds from 110,000,001, and 600 from 120,000,001. Each failed seed p
 | 110000795 | The checker. The first cut after a move also counts the untracked writes of its unsaved predecessors | That cut may count |
 
 Random seeds rarely combine losses with promotions. After rule 23, 150 seeds with only those and related faults found one more bug twice, and 200 further ones passed with its fix.
+
+## The ranges of 3.0.0
+
+About 3,000 seeds from 150,000,001 ran on 06f0477a, and about 10,200 from 151,000,001 on b5951659. Five failed, and none lost data. Neither range has run with the fixes.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 150001894, 150003043, 151001338, 151001969 | The product. A promotion about 1 s after the backup's start preceded the first timeline's key. Once the standbys had the second timeline's key, they refused the first one's valid tokens | [The key is sent earlier](connection-id-mac.md#sending-the-key-earlier); `EpochKeyScenarioTest` |
+| 150002199 | The checker. It required a restorable cut up to 11, where the alert of a divergence started. Another source's alert had flagged every cut from the first on. The catalog rightly held only cut 14, the last before the divergence | An alert needs no hold if all earlier saved cuts are flagged; `OverlappingAlertScenarioTest` |
+
+The key's fix changes every schedule, so its evidence is the scenario, which fails without it with the seeds' message.

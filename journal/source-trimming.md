@@ -60,3 +60,37 @@ An acknowledgement from the service would fail for a stopped service. Instead th
 `sealed`, and the agent sets `sealed` before it checks `writing`, as in Dekker's algorithm. A service that was killed with
 `writing` set may have a durable record that its restart will publish and a retry will acknowledge, so the seal stays
 unconfirmed until then.
+
+## The resulting trimming rules
+
+A background thread deletes the log segments, and the blobs of deleted or overwritten objects, that precede both
+RocksDB's last flush and the agent's `retain_from`. A flush happens at least every 10 s. Without an `[[agent]]`, nothing
+is retained. After a reboot, everything is retained until the agent sets `retain_from` again.
+
+The *backlog* is the log after `retain_from`, plus the blobs that it made obsolete. The server drops it, with a warning,
+when it exceeds `backlog_limit_bytes` or the disk's free space. The agent then reseeds the source, and the skipped cuts
+form a gap. A blob that the standbys already have is freed instead, and one large blob that they lack may exceed the limit, but not the free space, for 5 s.
+The default of 100 GB covers an outage of about an hour at 25 MB/s.
+
+What the standbys have but no announced cut contains is kept too, for `crosscut stranded`. At the same
+limit it is dropped first, without a reseeding.
+
+Up to 768 MiB of the log stay in the page cache, so that a short backlog is shipped without reading the disk.
+
+A segment is an eighth of the limit at the server's start, and at most 64 MiB. A backlog of less than one segment is
+dropped only if its blobs exceed the free space, so a limit that is lowered below that size needs a restart.
+
+Freeing space needs none. A server exits when a write meets a full disk. With less than 256 MiB free, its next start first deletes spare
+segments and abandoned uploads, and then the backlog if that exceeds the free space. That includes the overwritten blobs of an open snapshot.
+
+An upload is deleted when its connection ends or the server restarts. A download fails if its object is overwritten and
+trimmed before it ends.
+
+## The resulting snapshot rules
+
+The agent seeds from RocksDB's last flush, which is always the state at a block boundary. It hard-links the store's
+files into `snapshots/` and opens them read-only, so the server may be busy, paused or stopped. Until the snapshot is
+closed, those files and the snapshot's blobs stay on disk, outside the backlog limit. Allow
+space for a second copy of the data that changes or is compacted during seeding. The server deletes the obsolete blobs if they exceed the free space,
+and an agent that still needs one seeds again. A snapshot outlasts its agent's process, so that the next one resumes the seeding. Until then the server
+deletes it if the files that only it keeps exceed the free space, or if the configuration has no agent for it.

@@ -96,3 +96,24 @@ Each change was made in the real code, and these tests failed:
 
 Shipping a marker before its fsync lies in the agent. A test written for "publishes before its fsync" missed that mutant,
 because it interrupted only at control block accesses and none follows the publication. It was deleted.
+
+## The resulting commit path
+
+All streams of a server share one log, one hybrid clock and one control block. A commit thread takes the waiting
+writes at most every 2 ms, or every 5 ms after a commit of 32 KiB or more, and then:
+
+1. Answers retries from the session table, and gives each other write a timestamp above its token and the previous
+   record, in an epoch that is at least `open_epoch`.
+2. Appends the records, starting a new block when the epoch changes, and calls fsync once.
+3. Stores `committed_position` in the control block.
+4. Applies the records to RocksDB, where reads see them.
+5. Sends each connection the log's new end as a proof, reads the clock and sends the replies.
+
+While commits follow each other, the commit thread also reads the sockets. Otherwise, and when a commit takes over 10 ms, one
+selector thread does. All clients of a process share up to four such threads, which send every 0.5 ms.
+
+A marker is a block boundary, and is the same for all streams of the server. If an fsync fails, the server
+acknowledges nothing more and reports the failure. A restart writes the unsynced entries again, because Linux has marked their pages clean.
+
+`CommitLog` and `Trimmer` (the service's side) and `StandinSource` (the agent's side) start no thread, and reach RocksDB
+only through `TrimmableState` and `StateReader`, so a simulation can drive them.

@@ -25,3 +25,10 @@ further retry would then have found a record without the old result, and applied
 
 Two generations replace an index by age: expiry is one range deletion in a checkpoint's batch. At most two generations exist, each of
 65,536 records plus the sessions of one 250 ms checkpoint interval.
+
+## The resulting behaviour
+
+A client has one session for each server, and one for each upload. The server keeps the results of a session's unanswered writes, in
+two generations of about 65,536 sessions, and deletes the older generation when the newer is full. A resent write whose result may
+have been deleted fails with `SESSION_EXPIRED`. New writes of that session succeed. A refusal is not stored: a resent write without a
+result fails if a later write of its session has one. It gets the code of its refusal, or `CONFLICT` after a restart or 65,536 other refusals. A transfer is executed instead.

@@ -34,3 +34,22 @@ to its keys can exist.
 A refusal is not logged, so a retry may succeed. That opened a hole: a copy of the request on the client's old connection
 could succeed after the client had seen the refusal on the new one. A handshake now closes the session's earlier
 connection, and the commit thread drops the requests of closed connections.
+
+## The resulting protocol
+
+The client drives a two-phase commit with presumed abort. The shard of the first row is the decision shard.
+
+| Step | Record |
+|---|---|
+| 1. Prepare the decision shard, then the others | Puts the prepare, which locks its keys |
+| 2. Decide, if the decision shard's prepare still exists | Puts the decision and that shard's rows; deletes its prepare |
+| 3. Commit the other shards | Puts the rows; deletes the prepare |
+| 4. Delete the decision | |
+
+A read of a locked key, or a scan of its shard, waits for the outcome, or fails after the client's outage timeout, but at least 10 s. A scan then waits once more, for the transfers
+that were prepared meanwhile, and returns those that had all their locks at its snapshot. It takes a new snapshot if a server has finished one of them. A server that has had a prepare or a decision for
+3 s takes over: it aborts an undecided transfer, by deleting the decision shard's prepare, or finishes a decided one.
+A driver that was only slow then starts again under a new transaction id, with a lease of three times the last attempt. The lease ends early when
+its connection closes or is silent for 3 s. A client runs up to 8,192 transfers or 32 MiB on one set of servers, and queues the rest.
+
+A restore ends by committing each prepare whose decision is in the cut, aborting the others and deleting the decisions.

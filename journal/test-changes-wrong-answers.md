@@ -7,7 +7,7 @@ Changes with a verdict in [test-changes.md](test-changes.md#rules-21-and-22) are
 
 | Change | Reason | Remedy |
 |---|---|---|
-| The first cut after a move may count as untracked (`CutClosure`, `finishesMove`) | The cause is a count of the unsaved predecessors' untracked writes, but the checker exempts the cut after every move, also without such a write. The [list of causes](../docs/guarantees.md#untracked-writes) has no move. The error is on the safe side: an alert can flag closed cuts | Exempt the cut only if a predecessor has a cause, and document that. Or correct the count |
+| The first cut after a move may count as untracked (`CutClosure`, `finishesMove`) | The cause is a count of the unsaved predecessors' untracked writes, but the checker exempts the cut after every move, also without such a write. The [list of causes](../docs/design/guarantees.md#untracked-writes) has no move. The error is on the safe side: an alert can flag closed cuts | Done: the cut is exempt only if a predecessor has a cause, and the list has the move |
 
 ## The simulator's checkers
 

@@ -365,7 +365,7 @@ A reader who had written none of them read the changes for KB70 to KB81, and tho
 | KB80 and `VerdictTest.addBreakPhase` | Stricter. The old phase followed the gap that it excused, and a new case requires a violation for that order. The margin of 2 s for flags could fail a run on an overloaded machine |
 | The observer skips the status `unknown` | **Slightly weaker.** That line ended the observer. Now nothing reports it, even in a phase without faults |
 | 3ab0336d: the model stores its snapshot | As strict. Each snapshot still has its own index, and a base must equal exactly one. The model writes one atomic file, so it cannot show a missing sync of the real store's links |
-| `SavedCuts`, rule 20 | **Not corrected.** Any earlier break of the source passes, even an acknowledged one. The exemption for 8 epochs does not require that the lost write is in a compacted base, as the [guarantees](../docs/guarantees.md#dependencies-of-a-write) do |
+| `SavedCuts`, rule 20 | **Not corrected.** Any earlier break of the source passes, even an acknowledged one. The exemption for 8 epochs does not require that the lost write is in a compacted base, as the [guarantees](../docs/design/guarantees.md#dependencies-of-a-write) do |
 
 CI runs fixed seeds in simulated time, so load cannot fail the simulator's new checks.
 

@@ -37,3 +37,32 @@ for the other modules. Starting them earlier would save most of that, but would 
 The regression tests raised the command to 44 minutes, of which the system tests waited 11. They are now two jobs beside the other modules, each with its own output directory.
 Those on real processes run the launcher's build with its start-up cache, and the scenarios have the lowest priority. Only the two latency comparisons run alone.
 One run of 83e730e9 on 32 cores took 23:49 beside other work, with [one failure](kb282-slow-syncs.md). The parts were not timed separately.
+
+## Real servers and a hundred mutants
+
+Those raised the command to 42 minutes. Three changes brought every job but the mutants under 20, in one run without other work:
+
+- The command had not loaded the library that creates the start-up cache, so each of the system tests' JVMs started without it.
+- The tests on real servers have two forks: 879 s instead of 1,753.
+- A mutant names the seed that last caught it. `rule-03-reveal-before-publish` needs 160 seeds from the first. After a change of the schedules the search merely starts there.
+
+`TimedControlBlocksTest.countsSleepOf6Ms` failed in that run at a load average of 100, because its inspecting thread never ran during a sleep. It and its sibling now run in the `latency` job, unchanged.
+The `connectors` job failed once on another machine, and the end of that log did not name the test. The command now ends with the errors of each failed job.
+
+The job then failed in one of seven runs here: after a broker's restart, a restore read a high watermark of 2 although three offsets had been acknowledged. KIP-207 should refuse that request, but the bytecode of
+`Partition.fetchOffsetForTimestamp` in Kafka 4.4 reads the offset first, and the high watermark again for that check. The watermark can advance between the two. `ClusterClient.readOffsets` now discards
+each leader's first answer, for backups too. That cause is inferred: no test forces the race, and the failure on the other machine may have been another.
+
+`S3ServerTest` failed in the next run. A node of MinIO serves once it reaches a quorum, and connects to a late drive only about 13 s later, which happened in 6 of 20 starts. The start now waits until each node writes to all drives.
+
+## Races between a command and the next
+
+The summary now has each failed test's message, causes and first frames, in at most 6,500 characters. The first two failures below came with one line each, so their causes were inferred and then measured.
+
+| Test | Cause | Evidence | Change |
+|---|---|---|---|
+| `LifeCycleTest` | It took any flag for the committed break. The new agent's claim flags the untracked cuts before its election, so `promote --planned` refused a flagged cut instead of a diverged source | The flag preceded the break by 2.5 and 2.7 s in two runs. Only the start of the command's JVM hid that | The test waits for the break in the topology, and so does `OperatorCommandsTest`. `promote --planned` checks for a divergence before it restores |
+| `SourceRebuildTest` | `acknowledge` returned while the acknowledged cut, which stays flagged, was the newest. Status was already healthy, and `drill` refused that cut | In three runs the newest cut was 1, 3 and 1 epochs later at the drill's start. Seven runs did not reproduce the failure | `acknowledge` waits for the next cut |
+| `RunbookTest` | `dependents` started after the newest marker on any standby (25), while the rebuild had restored the newest complete data (23). It omitted three rows | The standbys' directories of the failed run | It starts after the last saved cut before the divergence |
+
+Reading for the second showed that standbys report a committed hold, release or acknowledgement only after a further sync. Those commands now wait until two report it. No test had failed for that.

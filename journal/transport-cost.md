@@ -59,3 +59,4 @@ warns once if the kernel refuses.
 - What remains in agents and coordinators is a cost for each message and wake-up. Only fewer of them would lower it.
 
 The moving of sockets was reverted later, because connections stalled; see [standby-write-path.md](standby-write-path.md#two-mistakes-that-only-long-runs-showed).
+[wake-ups.md](wake-ups.md) continues this work.

@@ -18,7 +18,7 @@ A reader who had written none of them tried to refute each, by asking three ques
 | KB61 | Did not cover its test | Bounded storage, not P5 | A delta keeps every fingerprint |
 | KB239 | Holds for `promote`; wrong about the prevention | Promotion without the primary region, not P5 | Agents prevent the second backup too |
 
-[The guarantees](../docs/guarantees.md#what-no-protocol-can-prevent) state what remains.
+[The guarantees](../docs/design/guarantees.md#what-no-protocol-can-prevent) state what remains.
 
 ## KB2: a standby restored with its memory
 

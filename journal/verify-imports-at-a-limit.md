@@ -43,10 +43,49 @@ The MAC omits it, and a context merges imports before any service sees them. So 
 - An import replaces another only within one run id, which the MAC covers. A rollback of a disk changes it. My first version also required this of replies, and logged a second proof for each connection that spans the first write of a run.
 - A replacement with a wrong MAC reaches the service, which counts the write as untracked.
 
-**What remains (KB340).** A snapshot with memory keeps its run id. Someone who holds tokens from before and after it can give the later proof the earlier one's connection id. If that is imported before the earlier proof is
-logged or checked, the loss flags nothing, and a token of the importer omits it. Putting the id under the MAC changes the stored proofs and every verifier, and leaves the proofs of 2.0.0 unbound; it was not built.
+That left KB340, which [connection-id-mac.md](connection-id-mac.md) ends.
 
 ## Tests
 
 `ImportLimitTest` and `DroppedDependencyTest`. KB123's expected failure demanded that a bounded token list an import below 7 forged ones, which no design can do. Its replacement checks the epoch of the importer's write on stand-ins.
 Speed was not measured. Nothing changes for an import that a reply has covered.
+
+## The resulting rules for scopes and imports
+
+`client.createScope()` returns a client for one unit of work, such as a payment. It costs a few objects, and shares the connections
+and the timestamps of replies. **Use one for everything that ends in a wait.**
+
+| | A scope | The process's context |
+|---|---|---|
+| Its token names | What was written, read or imported through it | That, for the whole process and its lifetime |
+| Proofs | One for each connection, at most 512 | One for each connection, at most 128: under 8,000 characters for 24 sources |
+| After a service has lost writes | Only the scopes that saw them are refused | Every later token is refused, also that of each importer, until those processes restart |
+| An import orders | All writes and tokens of the process, if it is authentic | All writes and tokens of the process |
+| After a service has refused an import as forged | Every later write fails too, as do those of a scope that imports its token | Writes fail until the client has read the clock of every source, which covers all that the forged token can hide. With a `ServiceDirectory` that lacks a source, create a new client |
+
+The client presents its scopes' imports to a server ahead of the next request, and the server ignores the forged ones. Until then, the tokens of other contexts carry them.
+No import is dropped at a limit. Instead `importToken` and `importOrdering` block, for at most 5 s and also in a callback, while the client verifies the imports:
+
+| When | The client needs | Otherwise |
+|---|---|---|
+| More than 5 imports would be unverified. Authentic ones of one epoch count once | Any server | It keeps up to 1,023, and then refuses the token |
+| The token has 6 or more, so it may have omitted lesser ones, and no reply has reached their epochs | Any server if one of them is authentic, and every source of the cluster if none is | It refuses the token |
+
+A context without a `StandinClient` verifies nothing, so forged tokens can fill its own tokens for good. If it imports untrusted ones, create a `CausalContext` for each request instead of a scope.
+An importer with the library of 2.0.0 ignores omitted imports, so follow the order of an upgrade.
+
+A context drops a proof only for a later one of the same connection, or when its service has checked it. With more proofs than fit beside those imports, the token is
+*incomplete*: it orders writes and carries its newest 128 proofs, but a wait for it ends with `UNPROVEN`, as does one for any later token of an importer.
+
+The next write on each connection is untracked after the process has:
+
+- imported an incomplete token, or one whose exporter made no write after its own `importOrdering`;
+- had to remove a proof that no write had logged yet, which takes over 1,024 connections between two writes.
+
+`StandinClient` presents the proofs of its process's context to their servers once a second, also while the application is idle, and replaces those
+that a log contains by the end of that log. It does so every 25 ms while a context that is exported has over 96. A process's token can thus name writes of other
+clients. It stays provable unless the process:
+
+- imports the proofs of over 128 connections between two checks, as from six processes that each use 24 sources;
+- has no `StandinClient` for a source whose proofs it imports;
+- imports or keeps a proof that is older than its source's last 4 million log blocks, which is about an hour at 1,000 commits a second.

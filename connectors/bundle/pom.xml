@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.crosscut</groupId>
     <artifactId>crosscut-parent</artifactId>
-    <version>2.0.0</version>
+    <version>3.0.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 

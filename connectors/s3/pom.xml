@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.crosscut</groupId>
     <artifactId>crosscut-parent</artifactId>
-    <version>2.0.0</version>
+    <version>3.0.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
@@ -52,6 +52,12 @@
     <dependency>
       <groupId>io.crosscut</groupId>
       <artifactId>crosscut-s3-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.crosscut</groupId>
+      <artifactId>crosscut-known-bugs</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

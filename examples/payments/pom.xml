@@ -25,7 +25,7 @@
       <!-- Depends on crosscut-client, and on nothing else. -->
       <groupId>io.crosscut</groupId>
       <artifactId>crosscut-standin-client</artifactId>
-      <version>2.0.0</version>
+      <version>3.0.0</version>
     </dependency>
     <dependency>
       <groupId>tools.jackson.dataformat</groupId>

@@ -46,14 +46,22 @@ extract_native_libraries() {
 
 # Moves the jars that Maven has left in the output directories $2 of checkout $1 into $3/lib. The test
 # rig and the libraries that only it needs go to $3/lib/bench, which is not on the class path. The
-# connectors of unmodified servers and their drivers go to $3/lib/connectors.
+# connectors of unmodified servers and their drivers go to $3/lib/connectors. The Kafka broker of
+# the rig is in $3/lib/kafka-broker, which only its own process reads.
 collect_jars() {
-  local cli=$1/tools/cli/$2 bench=$1/testing/bench/$2 library_directory=$3/lib jar
+  local cli=$1/tools/cli/$2 bench=$1/testing/bench/$2 real=$1/testing/real-services/$2 library_directory=$3/lib jar
   mv -- "$cli/lib" "$library_directory"
   cp -- "$cli/crosscut-cli.jar" "$library_directory"
   mv -- "$bench/lib" "$library_directory/bench"
   cp -- "$bench/crosscut-bench.jar" "$library_directory/bench"
   mv -- "$1/connectors/bundle/$2/lib" "$library_directory/connectors"
+  mv -- "$1/testing/kafka-server/$2/lib" "$library_directory/kafka-broker"
+  for jar in "$real"/lib/*.jar "$real/crosscut-real-services.jar"; do
+    [[ -f $library_directory/connectors/${jar##*/} ]] || cp -- "$jar" "$library_directory/bench"
+  done
+  for jar in "$library_directory"/{,connectors/}*.jar; do
+    [[ ! -f $library_directory/kafka-broker/${jar##*/} ]] || ln -f -- "$jar" "$library_directory/kafka-broker"
+  done
   for jar in "$library_directory"/*.jar; do
     rm -f -- "$library_directory"/{bench,connectors}/"${jar##*/}"
   done
@@ -63,8 +71,8 @@ collect_jars() {
 create_build() {
   local root=$1 build=$2 unused_build
   echo "crosscut: building, because this is the first run or the sources changed" >&2
-  rm -rf -- "$root"/{tools/cli,testing/bench,connectors/bundle}/target/lib "$build.partial"
-  (cd "$root" && run_maven --projects testing/bench,connectors/bundle --also-make -Pdistribution \
+  rm -rf -- "$root"/{tools/cli,testing/{bench,real-services,kafka-server},connectors/bundle}/target/lib "$build.partial"
+  (cd "$root" && run_maven --projects testing/real-services,connectors/bundle --also-make -Pdistribution \
     -Dmaven.test.skip=true package) || exit
   for unused_build in "$root"/target/builds/*/; do
     [[ ! -d $unused_build ]] || flock --nonblock "$unused_build" rm -rf -- "$unused_build" || true

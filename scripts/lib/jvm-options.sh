@@ -25,7 +25,7 @@ set_jvm_options() {
     standby) jvm_options+=(-Xmx576m -XX:MaxDirectMemorySize=256m) ;;
     standin) jvm_options+=(-Xmx1g) ;;
     bench | load | demo) jvm_options+=(-XX:MaxRAMPercentage=50) ;;
-    restore | dump | follow | promote | verify | drill | stranded)
+    restore | dump | follow | host | promote | verify | drill | stranded)
       jvm_options+=(-XX:+UseParallelGC -Xmx2g)
       return
       ;;
@@ -58,6 +58,8 @@ set_jvm_options() {
   if [[ $1 =~ ^(coordinator|agent|standby)$ ]]; then
     # Less inlining halves the work of the optimizing compiler. The per-byte code is native.
     jvm_options+=(-XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:MaxInlineLevel=9 -XX:LoopOptsCount=5)
+    # Most code runs about ten times a second, and would stay in the interpreter for 20 s.
+    jvm_options+=(-XX:Tier3InvocationThreshold=60 -XX:Tier3MinInvocationThreshold=30 -XX:Tier0InvokeNotifyFreqLog=5)
     # The C library would keep the memory that compilations and network buffers have freed.
     jvm_options+=(-XX:TrimNativeHeapInterval=5000)
   fi

@@ -12,6 +12,7 @@ install_program() {
       ;;
     # The dashboard's layout tests depend on the font.
     chromium) "${install[@]}" chromium fonts-dejavu-core ;;
+    ip) "${install[@]}" iproute2 ;;
     systemd-analyze) "${install[@]}" systemd ;;
     xz) "${install[@]}" xz-utils ;;
     *) "${install[@]}" "$1" ;;
@@ -22,7 +23,7 @@ install_program() {
 install_programs() {
   local program privilege=()
   ((EUID == 0)) || privilege=(sudo)
-  PATH=$PATH:$PWD/target/programs/usr/bin
+  PATH=$PATH:/usr/sbin:$PWD/target/programs/usr/bin
   for program in "$@"; do
     command -v "$program" >/dev/null && continue
     echo "scripts/test: installing $program" >&2

@@ -5,12 +5,16 @@
   <parent>
     <groupId>io.crosscut</groupId>
     <artifactId>crosscut-parent</artifactId>
-    <version>2.0.0</version>
+    <version>3.0.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
   <artifactId>crosscut-external-tests</artifactId>
   <description>Tests of real Crosscut processes that back up unmodified servers.</description>
+
+  <properties>
+    <externalTests.forkCount>1</externalTests.forkCount>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -56,6 +60,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>io.crosscut</groupId>
+      <artifactId>crosscut-real-services</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-tools</artifactId>
       <version>${kafka.version}</version>
@@ -68,4 +78,15 @@
       </exclusions>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${externalTests.forkCount}</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -37,7 +37,7 @@ tests:
           - exp_labels: { cluster_id: a, severity: critical }
             exp_annotations:
               summary: "No saved cut is proven to be under 1 s old (bound: 1m 5s)"
-              runbook: docs/runbook.md#crosscutbackupstale
+              runbook: docs/guides/runbook.md#crosscutbackupstale
 
   - name: a divergence and a promotion replace the alert for staleness
     interval: 1m
@@ -252,6 +252,51 @@ tests:
         eval_time: 36m
         exp_samples:
           - { value: 1, labels: '{alertname="CrosscutAgentWithoutSpare", cluster_id="a", node="n"}' }
+
+  - name: a follower that restarts, and then stops
+    interval: 1m
+    input_series:
+      - *node_ready
+      - series: 'crosscut_follower_lagging{cluster_id="a", node="n", location="host:/warm"}'
+        values: 0x4 1x2 0x10 1x20
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 7m
+        exp_samples: []
+      - expr: *firing_alerts
+        eval_time: 25m
+        exp_samples:
+          - { value: 1, labels: '{alertname="CrosscutFollowerLagging", cluster_id="a", location="host:/warm"}' }
+
+  - name: the archive fails
+    interval: 1m
+    input_series:
+      - *node_ready
+      - series: 'crosscut_archive_failing{cluster_id="a", node="n"}'
+        values: 0x4 1x20
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 8m
+        exp_samples: []
+      - expr: *firing_alerts
+        eval_time: 12m
+        exp_samples:
+          - { value: 1, labels: '{alertname="CrosscutArchiveFailing", cluster_id="a"}' }
+
+  - name: production moves into the standby region, and queues hide some samples
+    interval: 1m
+    input_series:
+      - *node_ready
+      - series: 'crosscut_source_in_standby_region{cluster_id="a", node="n", source="s"}'
+        values: 0x19 1x4 0x4 1x20
+    promql_expr_test:
+      - expr: *firing_alerts
+        eval_time: 19m
+        exp_samples: []
+      - expr: *firing_alerts
+        eval_time: 36m
+        exp_samples:
+          - { value: 1, labels: '{alertname="CrosscutBackupInSameRegion", cluster_id="a"}' }
 
   - name: a standby that fills
     interval: 1m

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +78,14 @@ public final class CausalContext {
     greatest = new GreatestTimestamp(null);
     scopeImports = new ScopeImports(greatest, verifier);
     versions = new DependencyVersions();
-    replyProofs = new ProofSet(WriteProof::implies, versions::incrementVersion);
-    importedProofs = new ProofSet(WriteProof::impliesInSameRun, versions::incrementVersion);
+    replyProofs =
+        new ProofSet(
+            WriteProof::implies, versions::incrementVersion, /* keepsPredecessors= */ true);
+    importedProofs =
+        new ProofSet(
+            WriteProof::impliesInSameRun,
+            versions::incrementVersion,
+            /* keepsPredecessors= */ false);
     orderingProofs = new RecentProofs(versions, loggedVersion::get);
     overflowProofs = new RecentProofs(versions, loggedVersion::get);
     parent = null;
@@ -91,8 +98,9 @@ public final class CausalContext {
     greatest = new GreatestTimestamp(parent.greatest);
     scopeImports = parent.scopeImports;
     versions = parent.versions;
-    replyProofs = new ProofSet(WriteProof::implies, () -> {});
-    importedProofs = new ProofSet(WriteProof::impliesInSameRun, () -> {});
+    replyProofs = new ProofSet(WriteProof::implies, () -> 1, /* keepsPredecessors= */ false);
+    importedProofs =
+        new ProofSet(WriteProof::impliesInSameRun, () -> 1, /* keepsPredecessors= */ false);
     orderingProofs = parent.orderingProofs;
     overflowProofs = parent.overflowProofs;
     this.parent = parent;
@@ -146,7 +154,7 @@ public final class CausalContext {
     synchronized (replyProofs) {
       Set<WriteProof> listed = new LinkedHashSet<>(listNamedProofs());
       if (parent == null) {
-        listed.addAll(overflowProofs.listProofs());
+        overflowProofs.visitProofsAfter(0, listed::add);
       }
       return List.copyOf(listed);
     }
@@ -155,7 +163,21 @@ public final class CausalContext {
   /** Returns the proofs of the process, which a service client must send before its next write. */
   public List<WriteProof> listDependencies() {
     List<WriteProof> dependencies = new ArrayList<>(process.listProofs());
-    dependencies.addAll(orderingProofs.listProofs());
+    orderingProofs.visitProofsAfter(0, dependencies::add);
+    return dependencies;
+  }
+
+  /**
+   * Returns those of {@link #listDependencies} that the process has gained since {@link
+   * #getProofVersion} returned {@code proofVersion}, in any order and possibly repeated.
+   */
+  public List<WriteProof> listDependenciesAfter(long proofVersion) {
+    List<WriteProof> dependencies = new ArrayList<>();
+    synchronized (process.replyProofs) {
+      process.visitNamedProofsAfter(proofVersion, dependencies::add);
+      overflowProofs.visitProofsAfter(proofVersion, dependencies::add);
+    }
+    orderingProofs.visitProofsAfter(proofVersion, dependencies::add);
     return dependencies;
   }
 
@@ -354,14 +376,22 @@ public final class CausalContext {
 
   /** Returns the proofs for a token, by source. The caller holds the lock of replyProofs. */
   private List<WriteProof> listNamedProofs() {
-    List<WriteProof> proofs = replyProofs.listProofs();
-    for (WriteProof imported : importedProofs.listProofs()) {
-      if (!replyProofs.impliesProof(imported)) {
-        proofs.add(imported);
-      }
-    }
+    List<WriteProof> proofs = new ArrayList<>();
+    visitNamedProofsAfter(0, proofs::add);
     proofs.sort(Comparator.comparing(WriteProof::source));
     return proofs;
+  }
+
+  /** The caller holds the lock of replyProofs. */
+  private void visitNamedProofsAfter(long version, Consumer<WriteProof> visitor) {
+    replyProofs.visitProofsAfter(version, visitor);
+    importedProofs.visitProofsAfter(
+        version,
+        imported -> {
+          if (!replyProofs.impliesProof(imported)) {
+            visitor.accept(imported);
+          }
+        });
   }
 
   private void addReplyProof(WriteProof proof) {

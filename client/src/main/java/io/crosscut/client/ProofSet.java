@@ -1,10 +1,12 @@
 package io.crosscut.client;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -21,16 +23,28 @@ final class ProofSet {
   /** Bounds the reserves, because an imported token can name any source. */
   private static final int MAX_COUNT_WITH_RESERVES = 4 * MAX_PROOF_COUNT;
 
-  private final Map<String, List<WriteProof>> proofsBySource = new TreeMap<>();
+  private final Map<String, List<KnownProof>> proofsBySource = new LinkedHashMap<>();
   private final BiPredicate<WriteProof, WriteProof> implication;
-  private final Runnable additionListener;
+  private final LongSupplier versionSource;
+  private final boolean keepsPredecessors;
   private boolean isComplete = true;
   private int proofCount;
 
-  /** {@code implication} tells whether its first argument implies its second. */
-  ProofSet(BiPredicate<WriteProof, WriteProof> implication, Runnable additionListener) {
+  /**
+   * Creates an empty set.
+   *
+   * @param implication tells whether its first argument implies its second
+   * @param versionSource returns the version of each added proof
+   * @param keepsPredecessors see {@link KnownProof}; only for replies, whose connection ids are
+   *     authentic
+   */
+  ProofSet(
+      BiPredicate<WriteProof, WriteProof> implication,
+      LongSupplier versionSource,
+      boolean keepsPredecessors) {
     this.implication = implication;
-    this.additionListener = additionListener;
+    this.versionSource = versionSource;
+    this.keepsPredecessors = keepsPredecessors;
   }
 
   boolean isComplete() {
@@ -41,10 +55,15 @@ final class ProofSet {
     return proofCount;
   }
 
-  List<WriteProof> listProofs() {
-    List<WriteProof> proofs = new ArrayList<>(proofCount);
-    proofsBySource.values().forEach(proofs::addAll);
-    return proofs;
+  /** Passes each proof with a version above {@code version} to {@code visitor}. */
+  void visitProofsAfter(long version, Consumer<WriteProof> visitor) {
+    for (List<KnownProof> proofs : proofsBySource.values()) {
+      for (KnownProof known : proofs) {
+        if (known.getVersion() > version) {
+          visitor.accept(known.getProof());
+        }
+      }
+    }
   }
 
   /** An incomplete set keeps its proofs, which are still evidence of lost writes. */
@@ -53,8 +72,8 @@ final class ProofSet {
   }
 
   boolean impliesProof(WriteProof other) {
-    for (WriteProof proof : proofsBySource.getOrDefault(other.source(), List.of())) {
-      if (implication.test(proof, other)) {
+    for (KnownProof known : proofsBySource.getOrDefault(other.source(), List.of())) {
+      if (implication.test(known.getProof(), other) || known.hasPredecessor(other)) {
         return true;
       }
     }
@@ -66,7 +85,15 @@ final class ProofSet {
     if (impliesProof(added)) {
       return true;
     }
-    List<WriteProof> proofs = proofsBySource.getOrDefault(added.source(), List.of());
+    List<KnownProof> proofs = proofsBySource.getOrDefault(added.source(), List.of());
+    for (KnownProof known : proofs) {
+      if (keepsPredecessors && known.getProof().connectionId() == added.connectionId()) {
+        known.advanceProof(added, versionSource.getAsLong());
+        removeProofs(
+            added.source(), other -> !other.equals(added) && implication.test(added, other));
+        return true;
+      }
+    }
     removeProofs(added.source(), known -> implication.test(added, known));
     if (proofCount
         >= (proofs.size() < RESERVED_COUNT_PER_SOURCE
@@ -75,17 +102,18 @@ final class ProofSet {
       markIncomplete();
       return false;
     }
-    proofsBySource.computeIfAbsent(added.source(), source -> new ArrayList<>()).add(added);
+    proofsBySource
+        .computeIfAbsent(added.source(), source -> new ArrayList<>())
+        .add(new KnownProof(added, versionSource.getAsLong()));
     proofCount++;
-    additionListener.run();
     return true;
   }
 
   void removeProofs(String source, Predicate<WriteProof> condition) {
-    List<WriteProof> proofs = proofsBySource.get(source);
+    List<KnownProof> proofs = proofsBySource.get(source);
     if (proofs != null) {
       proofCount -= proofs.size();
-      proofs.removeIf(condition);
+      proofs.removeIf(known -> condition.test(known.getProof()));
       proofCount += proofs.size();
     }
   }

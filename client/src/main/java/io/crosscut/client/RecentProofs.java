@@ -1,9 +1,9 @@
 package io.crosscut.client;
 
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * unless a service has logged the proof with a write. Thread-safe.
  */
 final class RecentProofs {
-  private record HistoryKey(String source, int runId, long connectionId) {}
+  private record HistoryKey(String source, int runId, long connectionId, boolean isSigned) {}
 
   private record VersionedProof(WriteProof proof, long version) {}
 
@@ -28,7 +28,8 @@ final class RecentProofs {
   }
 
   synchronized void addProof(WriteProof added) {
-    HistoryKey key = new HistoryKey(added.source(), added.getRunId(), added.connectionId());
+    HistoryKey key =
+        new HistoryKey(added.source(), added.getRunId(), added.connectionId(), added.mac() != 0);
     VersionedProof known = proofs.remove(key);
     if (known != null && known.proof().implies(added)) {
       proofs.put(key, known);
@@ -48,7 +49,12 @@ final class RecentProofs {
     proofs.values().removeIf(entry -> removed.contains(entry.proof()));
   }
 
-  synchronized List<WriteProof> listProofs() {
-    return proofs.values().stream().map(VersionedProof::proof).toList();
+  /** Passes each proof with a version above {@code version} to {@code visitor}. */
+  synchronized void visitProofsAfter(long version, Consumer<WriteProof> visitor) {
+    for (VersionedProof entry : proofs.values()) {
+      if (entry.version() > version) {
+        visitor.accept(entry.proof());
+      }
+    }
   }
 }

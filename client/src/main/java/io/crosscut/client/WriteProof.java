@@ -8,10 +8,10 @@ package io.crosscut.client;
  * @param epoch the epoch of the service's clock when it reported {@code position}
  * @param savedEpoch a saved cut with this log's marker, or 0. Every write of this log that the
  *     backup lacks was revealed with a later epoch
- * @param mac authenticates the preceding fields, so that a service can accept the proof as evidence
- *     of lost writes; 0 if the service had no key
+ * @param mac authenticates the other fields, so that a service can accept the proof as evidence of
+ *     lost writes; 0 if the service had no key
  * @param connectionId a random value for the connection that carried the reply. The proofs with one
- *     value are of one history. The MAC does not cover it
+ *     value are of one history. The MAC covers it unless a client of release 2.0.0 has chosen it
  */
 public record WriteProof(
     String source,
@@ -43,10 +43,17 @@ public record WriteProof(
 
   /**
    * Acts like {@link #implies} for an imported proof, whose connection id its sender can have
-   * changed. The MAC covers the run id, which differs after a rollback of the service's disk.
+   * changed. The backup then refuses its MAC, so an unsigned proof implies no signed one. Every MAC
+   * covers the run id, which differs after a rollback of the service's disk.
    */
   boolean impliesInSameRun(WriteProof other) {
-    return getRunId() == other.getRunId() && implies(other);
+    return getRunId() == other.getRunId() && (mac != 0 || other.mac == 0) && implies(other);
+  }
+
+  /** Returns a proof of the same writes with {@code newConnectionId} and {@code newMac}. */
+  public WriteProof withConnection(long newConnectionId, long newMac) {
+    return new WriteProof(
+        source, position, fingerprint, epoch, savedEpoch, newMac, newConnectionId);
   }
 
   int getRunId() {

@@ -189,6 +189,42 @@ final class CausalContextTest {
   }
 
   @Test
+  void importOfALogStateThatAnEarlierReplyNamedAddsNoProof() {
+    context.observeReply(TIMESTAMP, createProof(1, 100, 1));
+    context.observeReply(TIMESTAMP, createProof(1, 150, 1));
+    WriteProof unseen = createProof(1, 120, 3);
+    WriteProof forked = new WriteProof("db", 100, (1L << 32) + 99, 7, 5, -1, 4);
+
+    for (WriteProof imported : List.of(createProof(1, 100, 2), unseen, forked)) {
+      context.importToken(
+          new CausalToken(CLUSTER_ID, 2, TIMESTAMP, true, List.of(imported)).encode());
+    }
+
+    assertThat(context.listDependencies()).containsExactly(createProof(1, 150, 1), unseen, forked);
+  }
+
+  @Test
+  void listsOnlyTheDependenciesThatAreNewSinceAVersion() {
+    context.observeReply(TIMESTAMP, createProof(1, 100, 1));
+    context.observeReply(TIMESTAMP, createProof(2, 100, 2));
+    long version = context.getProofVersion();
+    CausalContext scope = context.createScope();
+
+    scope.observeReply(TIMESTAMP, createProof(2, 150, 2));
+    scope.importToken(
+        new CausalToken(CLUSTER_ID, 2, TIMESTAMP, true, List.of(createProof(3, 9, 3))).encode());
+    scope.importOrdering(
+        new CausalToken(CLUSTER_ID, 2, TIMESTAMP, true, List.of(createProof(4, 9, 4))).encode());
+
+    assertThat(scope.listDependenciesAfter(version))
+        .containsExactlyInAnyOrder(
+            createProof(2, 150, 2), createProof(3, 9, 3), createProof(4, 9, 4));
+    assertThat(context.listDependenciesAfter(0))
+        .containsExactlyInAnyOrderElementsOf(context.listDependencies());
+    assertThat(context.listDependenciesAfter(context.getProofVersion())).isEmpty();
+  }
+
+  @Test
   void laterProofReplacesOnlyOneOfItsOwnConnection() {
     context.observeReply(TIMESTAMP, createProof(1, 100, 1));
     context.observeReply(TIMESTAMP, createProof(1, 150, 1));

@@ -2,7 +2,6 @@ package io.crosscut.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.knownbugs.KnownBug;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -88,7 +87,7 @@ final class DroppedDependencyTest {
     assertThat(CausalToken.parse(process.exportToken()).hasUnnamedDependencies()).isFalse();
   }
 
-  /** The MAC of a proof omits its connection id, so a caller can change that. */
+  /** A context cannot verify a MAC, so a caller can change a proof's connection id. */
   @Test
   void importWithTheConnectionIdOfAReplyDoesNotReplaceItInAToken() {
     WriteProof lost = createProof(1, 100, 1);
@@ -115,18 +114,19 @@ final class DroppedDependencyTest {
     assertThat(CausalToken.parse(process.exportToken()).proofs()).contains(lost);
   }
 
-  /** A snapshot with memory continues run 1, and the caller has changed the later proof's id. */
+  /** The backup accepts an unsigned proof with any connection id, and refuses a wrong MAC. */
   @Test
-  @KnownBug(ids = "KB340", failure = "dependencies after an import with a changed connection id")
-  void importOfTheSameRunDoesNotReplaceAnImportWithItsConnectionId() {
-    WriteProof lost = createProof(1, 100, 1);
+  void unsignedImportDoesNotReplaceASignedOneWithItsConnectionId() {
+    WriteProof lost = createProof(1, 100, 1).withConnection(1, 77);
+    WriteProof lostOrdering = createProof(1, 110, 2).withConnection(2, 78);
     process.createScope().importToken(encodeToken(lost));
+    process.createScope().importOrdering(encodeToken(lostOrdering));
 
     process.createScope().importToken(encodeToken(createProof(1, 200, 1)));
+    process.createScope().importOrdering(encodeToken(createProof(1, 200, 2)));
 
-    assertThat(process.listDependencies())
-        .as("dependencies after an import with a changed connection id")
-        .contains(lost);
+    assertThat(process.listDependencies()).contains(lost, lostOrdering);
+    assertThat(CausalToken.parse(process.exportToken()).proofs()).contains(lost);
   }
 
   private static String encodeToken(WriteProof proof) {

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.client.CausalToken;
-import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.InvalidTokenException;
 import io.crosscut.client.net.ClientThreads;
 import io.crosscut.client.wait.NotSavedException.Reason;
+import io.crosscut.client.wait.StandbyPoller.BatchKey;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -21,7 +21,8 @@ import java.util.concurrent.ExecutionException;
 
 /**
  * Waits until the writes that a causal token covers are in an announced cut, so that they survive
- * the loss of the primary region. Call it before an irreversible action, such as a payout.
+ * the loss of the primary region. Call it before an irreversible action, such as a payout. For
+ * PostgreSQL, Kafka and S3, pass it the result of {@code DependencyContext.exportWaitToken}.
  *
  * <p>It asks all given standbys over HTTPS, takes the first verdict, and needs no secret. It is
  * thread-safe. Share one instance: concurrent waits then share their requests.
@@ -101,20 +102,11 @@ public final class SavedCutClient {
   }
 
   private Wait createWait(String encodedToken) {
-    CausalToken token = CausalToken.parse(encodedToken).requireCluster(clusterId).requireWrites();
-    long epoch = token.findGreatestEpoch();
-    if (epoch == token.timestamp().epoch()) {
-      return new Wait(token, encodedToken);
+    if (WaitResult.isDependencyToken(encodedToken.strip())) {
+      return new Wait(BatchKey.DEPENDENCY_TOKENS, encodedToken.strip());
     }
-    // A standby of protocol 3 awaits only the timestamp's epoch, and reports later proofs as lost.
-    CausalToken raisedToken =
-        new CausalToken(
-            clusterId,
-            token.timeline(),
-            new HybridTimestamp(epoch, 0, 0),
-            token.isComplete(),
-            token.proofs());
-    return new Wait(raisedToken, raisedToken.encode());
+    CausalToken token = CausalToken.parse(encodedToken).requireCluster(clusterId).requireWrites();
+    return new Wait(new BatchKey(token), encodedToken);
   }
 
   private static URI parseAddress(String address) {
@@ -127,13 +119,13 @@ public final class SavedCutClient {
 
   /** One caller's wait. */
   private final class Wait {
-    private final CausalToken token;
+    private final BatchKey batchKey;
     private final String encodedToken;
     private final CompletableFuture<WaitResult> verdict = new CompletableFuture<>();
     private final Map<String, String> detailsByAddress = new ConcurrentSkipListMap<>();
 
-    Wait(CausalToken token, String encodedToken) {
-      this.token = token;
+    Wait(BatchKey batchKey, String encodedToken) {
+      this.batchKey = batchKey;
       this.encodedToken = encodedToken;
     }
 
@@ -146,8 +138,8 @@ public final class SavedCutClient {
               verdict.complete(
                   new WaitResult(
                       WaitResult.State.PENDING,
-                      "no standby confirmed epoch "
-                          + token.timestamp().epoch()
+                      "no standby confirmed "
+                          + (batchKey.epoch() < 0 ? "the token" : "epoch " + batchKey.epoch())
                           + " within "
                           + timeoutMs
                           + " ms")));
@@ -166,7 +158,7 @@ public final class SavedCutClient {
       }
       CompletableFuture<WaitResult> unused =
           standby
-              .pollToken(token, encodedToken, verdict)
+              .pollToken(batchKey, encodedToken, verdict)
               .whenComplete(
                   (result, failure) -> {
                     if (failure != null) {

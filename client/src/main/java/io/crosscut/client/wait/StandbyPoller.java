@@ -25,7 +25,14 @@ import java.util.function.Function;
  * of a batch has a verdict, so a batch has tokens of one epoch. Thread-safe.
  */
 final class StandbyPoller {
-  private record BatchKey(int timeline, long epoch) {}
+  record BatchKey(int timeline, long epoch) {
+    /** These have no epoch. The first cut that follows their request decides all of them. */
+    static final BatchKey DEPENDENCY_TOKENS = new BatchKey(0, -1);
+
+    BatchKey(CausalToken token) {
+      this(token.timeline(), token.findGreatestEpoch());
+    }
+  }
 
   /** One token in a batch, and the waits that name it. */
   private record Poll(CompletableFuture<WaitResult> answer, List<Future<?>> waits) {}
@@ -69,16 +76,14 @@ final class StandbyPoller {
   }
 
   /**
-   * Returns the standby's next answer about {@code token}, whose encoding is {@code text}. There
-   * may be none once {@code wait} is done.
+   * Returns the standby's next answer about the token {@code text}. There may be none once {@code
+   * wait} is done.
    */
   synchronized CompletableFuture<WaitResult> pollToken(
-      CausalToken token, String text, Future<?> wait) {
+      BatchKey batchKey, String text, Future<?> wait) {
     Poll poll =
         queuedBatches
-            .computeIfAbsent(
-                new BatchKey(token.timeline(), token.timestamp().epoch()),
-                key -> new LinkedHashMap<>())
+            .computeIfAbsent(batchKey, key -> new LinkedHashMap<>())
             .computeIfAbsent(text, key -> new Poll(new CompletableFuture<>(), new ArrayList<>()));
     poll.waits().add(wait);
     scheduleSend();
@@ -152,7 +157,7 @@ final class StandbyPoller {
               && byteCount + CausalToken.MAX_ENCODED_LENGTH < WaitResult.MAX_BATCH_BYTES; ) {
         Map.Entry<String, Poll> entry = entries.next();
         batch.put(entry.getKey(), entry.getValue());
-        byteCount += entry.getKey().length() + 1;
+        byteCount += Math.max(entry.getKey().length() + 1, WaitResult.MIN_LINE_BYTES);
         entries.remove();
       }
       if (!queued.isEmpty()) {

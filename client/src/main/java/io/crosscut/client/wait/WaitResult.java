@@ -1,7 +1,9 @@
 package io.crosscut.client.wait;
 
+import io.crosscut.client.CausalToken;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * A standby's answer about one causal token, and its form in HTTP. Applications use {@link
@@ -25,6 +27,9 @@ public record WaitResult(State state, long epoch, boolean flagged, String detail
   /** The largest body of a POST. */
   public static final int MAX_BATCH_BYTES = 256 << 10;
 
+  /** A shorter line counts as this long. That bounds the number of lines, and so the response. */
+  public static final int MIN_LINE_BYTES = 60;
+
   /** The response header with {@link #epoch}. */
   public static final String EPOCH_HEADER = "Crosscut-Epoch";
 
@@ -33,6 +38,11 @@ public record WaitResult(State state, long epoch, boolean flagged, String detail
 
   /** The time after which a standby answers with {@link State#PENDING}. */
   public static final Duration POLL_DURATION = Duration.ofSeconds(2);
+
+  /**
+   * Base64url that starts with 0xd0 or 0xd1, and an optional time. A causal token starts with A.
+   */
+  private static final Pattern DEPENDENCY_TOKEN = Pattern.compile("0[0-9A-Za-z_.-]*");
 
   /** The verdicts. Only {@link #SAVED} has a successful HTTP status. */
   public enum State {
@@ -74,6 +84,17 @@ public record WaitResult(State state, long epoch, boolean flagged, String detail
    */
   public WaitResult(State state, String detail) {
     this(state, 0, false, detail);
+  }
+
+  /**
+   * {@return whether {@code text} has the form of a token of PostgreSQL, Kafka or S3} Only a
+   * standby decodes one.
+   *
+   * @param text a token of any kind
+   */
+  public static boolean isDependencyToken(String text) {
+    return text.length() <= CausalToken.MAX_ENCODED_LENGTH
+        && DEPENDENCY_TOKEN.matcher(text).matches();
   }
 
   /** {@return the state, the epoch, the flag and the detail, separated by spaces} */

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 final class SavedCutClientTest {
   private static final UUID CLUSTER_ID = new UUID(1, 2);
 
-  /** A standby of protocol 3 checks the proofs as soon as the timestamp's epoch is saved. */
   @Test
   void requestHasTheEpochOfAnUnverifiedImport() throws Exception {
     WriteProof proof = new WriteProof("db", 100, -1, 50, 48, -1, 1);
@@ -44,7 +43,8 @@ final class SavedCutClientTest {
     CausalToken sentToken = CausalToken.parse(readBody(firstRequest.get(60, SECONDS)));
     result.cancel(false);
 
-    assertThat(sentToken.timestamp().epoch()).isEqualTo(proof.epoch());
+    assertThat(sentToken.findGreatestEpoch()).isEqualTo(proof.epoch());
+    assertThat(new StandbyPoller.BatchKey(sentToken).epoch()).isEqualTo(proof.epoch());
     assertThat(sentToken.proofs()).containsExactly(proof);
     assertThat(sentToken.isComplete()).isTrue();
   }

@@ -56,7 +56,9 @@ final class StandbyPollerTest {
 
     CompletableFuture<WaitResult> answer;
     synchronized (poller) {
-      answer = poller.pollToken(token, token.encode(), new CompletableFuture<>());
+      answer =
+          poller.pollToken(
+              new StandbyPoller.BatchKey(token), token.encode(), new CompletableFuture<>());
       // These exceed four requests.
       IntStream.range(0, 20_000).forEach(this::pollEpoch);
     }
@@ -79,7 +81,10 @@ final class StandbyPollerTest {
 
   private String pollEpoch(long epoch) {
     CausalToken token = new CausalToken(new UUID(1, 1), 1, new HybridTimestamp(epoch, 0, 0));
-    assertThat(poller.pollToken(token, token.encode(), new CompletableFuture<>())).isNotDone();
+    assertThat(
+            poller.pollToken(
+                new StandbyPoller.BatchKey(token), token.encode(), new CompletableFuture<>()))
+        .isNotDone();
     return token.encode();
   }
 }

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * Connects the backup to one family of services. {@link Connectors} finds each implementation
  * through {@code META-INF/services}, so it needs a public constructor without parameters. Every
  * process creates it, also a coordinator or a standby. It can also implement the interfaces of
- * {@code io.crosscut.connector.audit}. See docs/connectors.md.
+ * {@code io.crosscut.connector.audit}. See docs/reference/connectors.md.
  */
 public interface Connector {
   /** Returns NAME of the {@code [[NAME]]} tables that configure this connector's sources. */

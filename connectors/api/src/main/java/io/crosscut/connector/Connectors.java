@@ -54,7 +54,7 @@ public final class Connectors {
         .orElseThrow(
             () ->
                 new UsageException(
-                    "source '%s' has service '%s', for which no connector is installed; add its jar as docs/connectors.md describes"
+                    "source '%s' has service '%s', for which no connector is installed; add its jar as docs/reference/connectors.md describes"
                         .formatted(source.name(), source.service())));
   }
 

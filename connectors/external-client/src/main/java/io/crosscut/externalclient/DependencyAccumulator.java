@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,13 +13,6 @@ import java.util.Set;
 /** A mutable set of dependencies, without those that another one implies. Not thread-safe. */
 public final class DependencyAccumulator {
   private record LogId(long streamId, long history) {}
-
-  private static final Comparator<PositionDependency> POSITION_ORDER =
-      Comparator.comparing(PositionDependency::streamId, Long::compareUnsigned)
-          .thenComparingLong(PositionDependency::history);
-  private static final Comparator<ItemDependency> ITEM_ORDER =
-      Comparator.comparing(ItemDependency::streamId, Long::compareUnsigned)
-          .thenComparing(item -> item.itemId().getBytes(UTF_8), Arrays::compareUnsigned);
 
   /** Upper bounds: a stream id and two varints; a stream id and a length. */
   private static final int POSITION_BYTES = 8 + 9 + 9;
@@ -81,10 +73,38 @@ public final class DependencyAccumulator {
 
   /** Returns the positions and then the items, each in the order of a token's encoding. */
   public List<ExternalDependency> listDependencies() {
-    List<ExternalDependency> dependencies = new ArrayList<>();
-    positionsByLog.values().stream().sorted(POSITION_ORDER).forEachOrdered(dependencies::add);
-    items.stream().sorted(ITEM_ORDER).forEachOrdered(dependencies::add);
+    List<ExternalDependency> dependencies = new ArrayList<>(positionsByLog.values());
+    dependencies.addAll(items);
+    dependencies.sort(DependencyAccumulator::compareDependencies);
     return List.copyOf(dependencies);
+  }
+
+  /** Returns whether {@link #listDependencies} would return {@code dependencies} unchanged. */
+  static boolean isCanonical(List<ExternalDependency> dependencies) {
+    ExternalDependency previous = null;
+    for (ExternalDependency dependency : dependencies) {
+      if (previous != null && compareDependencies(previous, dependency) >= 0) {
+        return false;
+      }
+      previous = dependency;
+    }
+    return true;
+  }
+
+  /** Two positions of one log are equal. */
+  private static int compareDependencies(ExternalDependency left, ExternalDependency right) {
+    int order = Boolean.compare(left instanceof ItemDependency, right instanceof ItemDependency);
+    if (order == 0) {
+      order = Long.compareUnsigned(left.streamId(), right.streamId());
+    }
+    if (order != 0) {
+      return order;
+    }
+    return left instanceof PositionDependency position
+        ? Long.compare(position.history(), ((PositionDependency) right).history())
+        : Arrays.compareUnsigned(
+            ((ItemDependency) left).itemId().getBytes(UTF_8),
+            ((ItemDependency) right).itemId().getBytes(UTF_8));
   }
 
   private static LogId getLogId(PositionDependency dependency) {

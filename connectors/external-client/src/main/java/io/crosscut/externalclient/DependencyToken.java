@@ -6,7 +6,8 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * An immutable set of dependencies (rule 24). docs/dependency-token.md specifies its encoding.
+ * An immutable set of dependencies (rule 24). docs/reference/dependency-token.md specifies its
+ * encoding.
  *
  * @param dependencies in canonical order, with only the highest position of each stream and history
  * @param isComplete false if a dependency is absent, which makes a write with this token untracked
@@ -20,9 +21,12 @@ public record DependencyToken(List<ExternalDependency> dependencies, boolean isC
 
   /** Sorts {@code dependencies}, and removes those that another one implies. */
   public DependencyToken {
-    DependencyAccumulator accumulator = new DependencyAccumulator();
-    dependencies.forEach(accumulator::addDependency);
-    dependencies = accumulator.listDependencies();
+    dependencies = List.copyOf(dependencies);
+    if (!DependencyAccumulator.isCanonical(dependencies)) {
+      DependencyAccumulator accumulator = new DependencyAccumulator();
+      dependencies.forEach(accumulator::addDependency);
+      dependencies = accumulator.listDependencies();
+    }
   }
 
   /** Returns the complete token with {@code dependencies}. */

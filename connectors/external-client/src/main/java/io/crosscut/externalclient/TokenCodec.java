@@ -2,15 +2,17 @@ package io.crosscut.externalclient;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** The binary form of a {@link DependencyToken}, as docs/dependency-token.md specifies it. */
+/**
+ * The binary form of a {@link DependencyToken}, as docs/reference/dependency-token.md specifies it.
+ */
 final class TokenCodec {
   private static final byte COMPLETE_HEADER = (byte) 0xd0;
   private static final byte INCOMPLETE_HEADER = (byte) 0xd1;
@@ -18,29 +20,38 @@ final class TokenCodec {
   /** A header, a count of positions and the checksum. */
   private static final int MIN_ENCODED_BYTES = 2 + Integer.BYTES;
 
+  private static final int MAX_VARINT_BYTES = 9;
+  private static final int MAX_BYTES_PER_CHAR = 3;
+
   private TokenCodec() {}
 
   static byte[] encodeToken(DependencyToken token) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    output.write(token.isComplete() ? COMPLETE_HEADER : INCOMPLETE_HEADER);
-    writeVarint(
-        output, token.dependencies().stream().filter(PositionDependency.class::isInstance).count());
+    int positionCount = 0;
+    int maxBytes = 1 + MAX_VARINT_BYTES + Integer.BYTES;
     for (ExternalDependency dependency : token.dependencies()) {
-      output.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(dependency.streamId()).array());
+      maxBytes += Long.BYTES + 2 * MAX_VARINT_BYTES;
+      if (dependency instanceof ItemDependency item) {
+        maxBytes += MAX_BYTES_PER_CHAR * item.itemId().length();
+      } else {
+        positionCount++;
+      }
+    }
+    ByteBuffer output = ByteBuffer.allocate(maxBytes);
+    output.put(token.isComplete() ? COMPLETE_HEADER : INCOMPLETE_HEADER);
+    writeVarint(output, positionCount);
+    for (ExternalDependency dependency : token.dependencies()) {
+      output.putLong(dependency.streamId());
       if (dependency instanceof PositionDependency position) {
         writeVarint(output, position.history());
         writeVarint(output, position.position());
       } else {
         byte[] itemId = ((ItemDependency) dependency).itemId().getBytes(UTF_8);
         writeVarint(output, itemId.length);
-        output.writeBytes(itemId);
+        output.put(itemId);
       }
     }
-    byte[] body = output.toByteArray();
-    return ByteBuffer.allocate(body.length + Integer.BYTES)
-        .put(body)
-        .putInt(computeChecksum(body, body.length))
-        .array();
+    output.putInt(computeChecksum(output.array(), output.position()));
+    return Arrays.copyOf(output.array(), output.position());
   }
 
   static DependencyToken decodeToken(byte[] bytes) {
@@ -91,12 +102,12 @@ final class TokenCodec {
   }
 
   /** Writes unsigned LEB128. */
-  private static void writeVarint(ByteArrayOutputStream output, long value) {
+  private static void writeVarint(ByteBuffer output, long value) {
     long remainder = value;
     for (; remainder >= 0x80; remainder >>>= 7) {
-      output.write((int) (remainder & 0x7f) | 0x80);
+      output.put((byte) (remainder | 0x80));
     }
-    output.write((int) remainder);
+    output.put((byte) remainder);
   }
 
   private static long readVarint(ByteBuffer input) {

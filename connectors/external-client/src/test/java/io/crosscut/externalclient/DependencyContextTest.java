@@ -15,6 +15,25 @@ class DependencyContextTest {
   private final DependencyContext context = new DependencyContext();
 
   @Test
+  void waitTokenKeepsTheTimeOfItsOldestDependencyUntilAWriteHasCarriedIt() throws Exception {
+    context.addDependency(ROW);
+    long observedAtMs = System.currentTimeMillis();
+    Thread.sleep(5);
+    context.addDependency(RECEIPT);
+
+    WaitToken.Period period = exportPeriod();
+    assertThat(period.startMs()).isPositive().isLessThanOrEqualTo(observedAtMs);
+    assertThat(period.endMs()).isGreaterThan(observedAtMs);
+
+    context.startWrite().recordAcknowledgement(MESSAGE);
+    assertThat(exportPeriod().startMs()).isGreaterThan(observedAtMs);
+  }
+
+  private WaitToken.Period exportPeriod() {
+    return WaitToken.decodeText(context.exportWaitToken()).period().orElseThrow();
+  }
+
+  @Test
   void acknowledgedWriteReplacesOnlyWhatItCarried() {
     context.addDependency(RECEIPT);
     context.addDependency(ROW);

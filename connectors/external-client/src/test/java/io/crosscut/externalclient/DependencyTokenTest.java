@@ -12,7 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DependencyTokenTest {
-  private static final Path VECTOR_FILE = Path.of("../../docs/dependency-token-vectors.tsv");
+  private static final Path VECTOR_FILE =
+      Path.of("../../docs/reference/dependency-token-vectors.tsv");
 
   @Test
   void computesTheStreamIdsOfTheVectors() throws IOException {

@@ -3,7 +3,7 @@ package io.crosscut.kafkaclient;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.StreamIds;
 
-/** How a token names what a client has seen in Kafka. docs/kafka.md specifies it. */
+/** How a token names what a client has seen in Kafka. docs/reference/kafka.md specifies it. */
 public final class KafkaDependencies {
   /** The header with a record's token, in its binary form. */
   public static final String TOKEN_HEADER = "crosscut-token";

@@ -131,6 +131,9 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
           send(
               new ProducerRecord<>(
                   KafkaDependencies.COMMIT_TOKEN_TOPIC, commitTokenPartition, null, null));
+      // The client's sender thread checks for unsent records before it takes its next request. If
+      // it is descheduled in between, the commit overtakes this record and succeeds without it.
+      flush();
     }
     super.commitTransaction();
     transaction = null;

@@ -1,13 +1,19 @@
 package io.crosscut.kafka;
 
+import io.crosscut.connector.audit.StrandedWrite.Change;
+import io.crosscut.connector.audit.WriteDecoding;
 import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.external.WaitSupport;
 import io.crosscut.connector.restore.ServerConnector;
 import io.crosscut.connector.restore.StagedSource;
+import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.kafka.cut.CutCodec;
+import io.crosscut.kafka.cut.CutCoverage;
+import io.crosscut.kafka.cut.MessageCollector;
 import io.crosscut.kafka.restore.KafkaRestore;
 import io.crosscut.kafka.source.KafkaSource;
 import io.crosscut.platform.Clock;
@@ -20,10 +26,10 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Backs up the topics and group offsets of an unmodified Kafka cluster; see docs/kafka.md. This
- * class and its table load without Kafka's client library.
+ * Backs up the topics and group offsets of an unmodified Kafka cluster; see
+ * docs/reference/kafka.md. This class and its table load without Kafka's client library.
  */
-public final class KafkaConnector implements ServerConnector {
+public final class KafkaConnector implements ServerConnector, WriteDecoding, WaitSupport {
   @Override
   public String getTableName() {
     return KafkaConfig.SERVICE;
@@ -64,9 +70,20 @@ public final class KafkaConnector implements ServerConnector {
   }
 
   @Override
+  public MarkerContent decodeContent(Marker marker) throws IOException {
+    return new CutCoverage(CutCodec.decodeMarker(marker));
+  }
+
+  @Override
   public Source createSource(
       Supplier<? extends ClusterView> cluster, String sourceName, Clock clock, Disk disk) {
     return new KafkaSource(() -> cluster.get().getSource(sourceName, KafkaConfig.class));
+  }
+
+  @Override
+  public List<Change> decodeWrites(String stream, byte[] bytes, int offset, int length)
+      throws IOException {
+    return new MessageCollector().collectChanges(bytes, offset, length);
   }
 
   @Override

@@ -10,21 +10,27 @@ import static io.crosscut.kafka.restore.CutContents.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.connector.external.WaitSupport.MarkerContent;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.kafka.broker.BrokerConnections;
 import io.crosscut.kafka.broker.ClusterClient;
 import io.crosscut.kafkaclient.KafkaDependencies;
+import io.crosscut.kafkaclient.TrackedProducer;
 import io.crosscut.platform.Futures;
 import io.crosscut.servers.kafka.KafkaCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -152,17 +158,56 @@ class KafkaFailoverTest {
       assertThatThrownBy(backup::replaceAgent).isInstanceOf(SourceDivergedException.class);
       backup.seedSource();
       assertThat(listValues(backup, topic)).containsExactly("replicated", "replacement", "more");
-    } finally {
+
       cluster.getBroker(0).restartBroker();
+      waitUntil("both replicas are in sync", () -> isInSync(topic, 2));
+      requireEvidenceOfALossBeforeAnyMarker(backup, topic);
+    } finally {
+      cluster.getBroker(1).restartBroker();
     }
+  }
+
+  /** Leaves broker 1 killed. */
+  private static void requireEvidenceOfALossBeforeAnyMarker(TestBackup backup, String topic)
+      throws Exception {
+    DependencyContext context = new DependencyContext();
+    ExternalDependency kept;
+    ExternalDependency lost;
+    long lostAtMs;
+    try (Producer<String, String> producer =
+        new TrackedProducer<>(KafkaClients.createSettings(cluster), null, null, () -> context)) {
+      sendValues(producer, topic, "kept");
+      kept = context.getToken().dependencies().getFirst();
+      takeCut(backup);
+      cluster.getBroker(0).getProcess().kill();
+      sendValues(producer, topic, "lost");
+      lost = context.getToken().dependencies().getFirst();
+      lostAtMs = System.currentTimeMillis();
+      cluster.getBroker(1).getProcess().kill();
+      cluster.getBroker(0).restartBroker();
+      sendValues(producer, topic, "reused");
+    }
+
+    takeCut(backup);
+    assertThat(
+            backup.getSource().extendMarker(backup.getMarker(), List.of(kept, lost)).unverifiable())
+        .containsExactly(lost);
+    backup.replaceAgent();
+    takeCut(backup);
+
+    assertThat(listValues(backup, topic)).endsWith("kept", "reused");
+    MarkerContent content = new KafkaConnector().decodeContent(backup.getMarker());
+    assertThat(content.findPossibleLossMs(kept)).isEmpty();
+    assertThat(content.findPossibleLossMs(lost).orElseThrow()).isGreaterThan(lostAtMs);
   }
 
   @Test
   @Order(3)
-  void transactionOfVersion1IsUntracked() throws Exception {
-    String topic = createTopic(cluster, 1);
+  void transactionsOfVersion1AreWholeOrDelayTheCut() throws Exception {
+    String debits = createTopic(cluster, 1);
+    String credits = createTopic(cluster, 1);
     try (Admin admin = cluster.createAdmin();
-        TestBackup backup = new TestBackup(directory, cluster, topic)) {
+        TestBackup backup = new TestBackup(directory, cluster, debits, credits)) {
       FeatureUpdate downgrade =
           new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE);
       admin
@@ -178,16 +223,97 @@ class KafkaFailoverTest {
       Marker start = backup.getMarker();
       DependencyContext context = new DependencyContext();
       try (Producer<String, String> producer = createTransactionalProducer(cluster, context)) {
-        producer.beginTransaction();
-        sendValues(producer, topic, "committed");
+        sendTransfer(producer, "first", debits, credits);
         producer.commitTransaction();
+        // It names only the first record, which is the debit.
+        List<ExternalDependency> commit =
+            context.getToken().dependencies().stream()
+                .filter(ItemDependency.class::isInstance)
+                .toList();
+        sendTransfer(producer, "second", debits, credits);
+
+        backup.shipCut(backup.extendMarker(start, commit).marker());
+        assertThat(listValues(backup, credits))
+            .isEqualTo(listValues(backup, debits))
+            .containsExactly("first");
+        assertThat(backup.readTokens(start, backup.getMarker()).untrackedCount).isZero();
+
+        backup.takeCut();
+        assertThat(listValues(backup, credits)).containsExactly("first");
+        producer.commitTransaction();
+        backup.takeCut();
+        assertThat(listValues(backup, credits))
+            .isEqualTo(listValues(backup, debits))
+            .containsExactly("first", "second");
       }
-
-      backup.shipCut(backup.extendMarker(start, context.getToken().dependencies()).marker());
-
-      assertThat(listValues(backup, topic)).containsExactly("committed");
-      assertThat(backup.readTokens(start, backup.getMarker()).untrackedCount).isEqualTo(1);
+      takeCutsDuringTransfers(backup, debits, credits);
+      try (Producer<String, String> producer = createTransactionalProducer(cluster, context)) {
+        sendTransfer(producer, "half committed", debits, credits);
+        // The brokers now refuse the commit's control record in one partition.
+        KafkaClients.changeSetting(cluster, credits, "max.message.bytes", "1");
+        producer.commitTransaction();
+        assertThatThrownBy(backup::proposeMarker).hasMessageContaining("transaction version 1");
+      }
     }
+  }
+
+  private static void takeCutsDuringTransfers(TestBackup backup, String debits, String credits)
+      throws Exception {
+    Set<String> acknowledged = ConcurrentHashMap.newKeySet();
+    AtomicBoolean isStopped = new AtomicBoolean();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      List<Future<?>> writers = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        writers.add(
+            executor.submit(
+                () -> {
+                  try (Producer<String, String> producer =
+                      createTransactionalProducer(cluster, new DependencyContext())) {
+                    while (!isStopped.get()) {
+                      String id = UUID.randomUUID().toString();
+                      sendTransfer(producer, id, debits, credits);
+                      producer.commitTransaction();
+                      acknowledged.add(id);
+                    }
+                  }
+                  return null;
+                }));
+      }
+      try {
+        while (acknowledged.size() < 150 && writers.stream().noneMatch(Future::isDone)) {
+          Set<String> expected = Set.copyOf(acknowledged);
+          waitUntil("a cut is taken", () -> tryCut(backup));
+          assertThat(listValues(backup, credits))
+              .containsExactlyInAnyOrderElementsOf(listValues(backup, debits))
+              .containsAll(expected);
+        }
+      } finally {
+        isStopped.set(true);
+      }
+      for (Future<?> writer : writers) {
+        writer.get();
+      }
+    }
+  }
+
+  /** On a slow machine, the producers can commit again during each of the agent's attempts. */
+  private static boolean tryCut(TestBackup backup) {
+    try {
+      backup.takeCut();
+      return true;
+    } catch (IOException e) {
+      assertThat(e).hasMessageContaining("transaction version 1");
+      return false;
+    }
+  }
+
+  /** Leaves the transaction open. */
+  private static void sendTransfer(
+      Producer<String, String> producer, String id, String debits, String credits)
+      throws Exception {
+    producer.beginTransaction();
+    sendValues(producer, debits, id);
+    sendValues(producer, credits, id);
   }
 
   @Test

@@ -18,7 +18,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceDivergedException;
@@ -30,11 +32,13 @@ import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.kafka.cut.CutCodec;
 import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.LeaderHistory;
 import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.PartitionId;
 import io.crosscut.kafkaclient.KafkaDependencies;
 import io.crosscut.kafkaclient.TrackedConsumer;
 import io.crosscut.kafkaclient.TrackedProducer;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.servers.kafka.KafkaCluster;
 import java.io.IOException;
@@ -45,6 +49,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -126,6 +131,22 @@ class KafkaSourceTest {
   }
 
   @Test
+  void cutHasTheOffsetCommitsBeforeItsObservationAndNoLaterOne() throws Exception {
+    sendValues(producer, topic, "a", "b", "c");
+    for (long offset : List.of(2L, 1L)) {
+      commitOffset(cluster, topic, topic, offset);
+      Position observedEnds = backup.getSource().observeEnds();
+      // Another source can have proposed its marker before this commit's effects.
+      commitOffset(cluster, topic, topic, 3);
+      backup.replaceAgent();
+
+      backup.shipCut(backup.getSource().includeObservedEnds(backup.proposeMarker(), observedEnds));
+
+      assertThat(getGroupOffset(backup, topic, topic)).isEqualTo(offset);
+    }
+  }
+
+  @Test
   void offsetCommitEntersTheCutAfterTheOneThatSawIt() throws Exception {
     sendValues(producer, topic, "a", "b");
     commitOffset(cluster, topic, topic, 2);
@@ -147,6 +168,29 @@ class KafkaSourceTest {
     backup.takeCut();
     backup.takeCut();
     assertThat(getGroupOffset(backup, topic, topic)).as("after a deletion").isEqualTo(-1);
+  }
+
+  @Test
+  void writeAfterALowerOffsetCommitIsUntrackedUntilTheCutHasThatCommit() throws Exception {
+    sendValues(producer, topic, "a", "b");
+    commitOffset(cluster, topic, topic, 2);
+    backup.takeCut();
+    backup.takeCut();
+    long streamId = context.getToken().dependencies().getFirst().streamId();
+    // The second is the token of a process that has made both commits.
+    List<ExternalDependency> commits =
+        List.of(
+            new PositionDependency(streamId, KafkaDependencies.computeGroupHistory(topic), 1),
+            new PositionDependency(streamId, KafkaDependencies.computeGroupHistory(topic), 2));
+    Marker proposed = backup.proposeMarker();
+    assertThat(backup.extendMarker(proposed, commits).unverifiable()).isEmpty();
+
+    commitOffset(cluster, topic, topic, 1);
+    assertThat(backup.extendMarker(proposed, commits).unverifiable()).isEqualTo(commits);
+
+    backup.takeCut();
+    backup.takeCut();
+    assertThat(backup.extendMarker(backup.proposeMarker(), commits).unverifiable()).isEmpty();
   }
 
   @ParameterizedTest
@@ -180,6 +224,49 @@ class KafkaSourceTest {
 
     assertThat(getGroupOffset(backup, topic, topic)).isEqualTo(1);
     assertThat(getGroupOffset(backup, "other-" + topic, topic)).isEqualTo(-1);
+  }
+
+  /**
+   * {@link KafkaFailoverTest} causes such a loss, and checks a write that follows it at once. Here
+   * the marker dates it a minute back. A token for a lost record equals that of the stored one.
+   */
+  @Test
+  @KnownBug(ids = "KB400", failure = "dependencies that are missing or untracked")
+  void lateWriteThatDependsOnAReusedOffsetIsNotTracked() throws Exception {
+    sendValues(producer, topic, "reused");
+    List<ExternalDependency> lost = context.getToken().dependencies();
+    Marker proposed = backup.proposeMarker();
+    CutState state = CutCodec.decodeMarker(proposed);
+    List<CutState.Partition> partitions =
+        state.partitions().stream()
+            .map(
+                partition ->
+                    new CutState.Partition(
+                        partition.id(),
+                        partition.prefix(),
+                        partition.startOffset(),
+                        partition.nextStartOffset(),
+                        partition.offsetsByGroup(),
+                        partition
+                            .leaders()
+                            .addLeader(
+                                partition.leaders().brokerId(),
+                                partition.leaders().epoch() + 2,
+                                false,
+                                0,
+                                System.currentTimeMillis() - 60_000)))
+            .toList();
+    Marker afterLoss =
+        CutCodec.encodeMarker(
+            proposed.epoch(),
+            new CutState(state.clusterId(), state.topics(), partitions, state.offsetsLogs()),
+            proposed.positions().size());
+
+    MarkerExtension extension = backup.getSource().extendMarker(afterLoss, lost);
+
+    assertThat(Stream.concat(extension.missing().stream(), extension.unverifiable().stream()))
+        .as("dependencies that are missing or untracked")
+        .isEqualTo(lost);
   }
 
   @Test
@@ -328,7 +415,8 @@ class KafkaSourceTest {
             new LogPrefix(1, prefix.leaderEpoch(), prefix.checksum() + 1, List.of()),
             0,
             0,
-            new TreeMap<>());
+            new TreeMap<>(),
+            LeaderHistory.UNKNOWN);
     Marker marker =
         CutCodec.encodeMarker(
             1, new CutState(state.clusterId(), state.topics(), List.of(lost), List.of()), 1);

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.core.CachedQuery;
 import org.postgresql.core.Field;
+import org.postgresql.core.ParameterList;
 import org.postgresql.core.Query;
 import org.postgresql.core.QueryExecutor;
 import org.postgresql.core.ResultCursor;
@@ -16,6 +18,7 @@ import org.postgresql.core.ResultHandlerBase;
 import org.postgresql.core.TransactionState;
 import org.postgresql.core.Tuple;
 import org.postgresql.jdbc.PgConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /**
  * Runs the wrapper's own statements. It uses the driver's executor, because JDBC neither shows the
@@ -60,6 +63,10 @@ final class DriverSession {
       return rows.size();
     }
 
+    List<String> getFirstRow() {
+      return rows.get(0);
+    }
+
     List<String> getLastRow() throws SQLException {
       requireSuccess();
       return rows.get(rows.size() - 1);
@@ -70,11 +77,8 @@ final class DriverSession {
     }
   }
 
-  /** Unnamed statements also work through a pooler such as PgBouncer. */
   private static final int FLAGS =
-      QueryExecutor.QUERY_ONESHOT
-          | QueryExecutor.QUERY_SUPPRESS_BEGIN
-          | QueryExecutor.QUERY_NO_BINARY_TRANSFER;
+      QueryExecutor.QUERY_SUPPRESS_BEGIN | QueryExecutor.QUERY_NO_BINARY_TRANSFER;
 
   private final BaseConnection connection;
 
@@ -92,16 +96,29 @@ final class DriverSession {
 
   /** Sends {@code statements} in one round trip, without starting a transaction block. */
   Reply execute(String... statements) {
+    return executeWithParameter(null, statements);
+  }
+
+  /**
+   * Acts like {@link #execute}, and binds {@code parameter} to the only placeholder. Planning the
+   * wrapper's statements takes longer than running them, so the server prepares them from the
+   * connection's {@code prepareThreshold} on, as it does the application's.
+   */
+  Reply executeWithParameter(byte @Nullable [] parameter, String... statements) {
     Reply reply = new Reply();
     QueryExecutor executor = connection.getQueryExecutor();
-    int flags =
-        switch (connection.getPreferQueryMode()) {
-          case SIMPLE -> FLAGS | QueryExecutor.QUERY_EXECUTE_AS_SIMPLE;
-          default -> FLAGS;
-        };
     try {
-      executor.execute(
-          executor.createSimpleQuery(String.join(";", statements)), null, reply, 0, 0, flags);
+      CachedQuery cached = executor.borrowQuery(String.join(";", statements));
+      try {
+        cached.increaseExecuteCount();
+        ParameterList parameters = cached.query.createParameterList();
+        if (parameter != null) {
+          parameters.setBytea(1, parameter, 0, parameter.length);
+        }
+        executor.execute(cached.query, parameters, reply, 0, 0, selectFlags(cached));
+      } finally {
+        executor.releaseQuery(cached);
+      }
     } catch (SQLException e) {
       if (reply.getException() == null) {
         reply.handleError(e);
@@ -111,5 +128,15 @@ final class DriverSession {
       reply.warnings.forEach(driverConnection::addWarning);
     }
     return reply;
+  }
+
+  private int selectFlags(CachedQuery cached) {
+    if (connection.getPreferQueryMode() == PreferQueryMode.SIMPLE) {
+      return FLAGS | QueryExecutor.QUERY_ONESHOT | QueryExecutor.QUERY_EXECUTE_AS_SIMPLE;
+    }
+    int threshold = connection.getPrepareThreshold();
+    return threshold != 0 && cached.getExecuteCount() >= threshold
+        ? FLAGS
+        : FLAGS | QueryExecutor.QUERY_ONESHOT;
   }
 }

@@ -2,7 +2,7 @@ package io.crosscut.postgresclient;
 
 import io.crosscut.externalclient.StreamIds;
 
-/** What the wrapper and the connector agree on. docs/postgres.md specifies it. */
+/** What the wrapper and the connector agree on. docs/reference/postgres.md specifies it. */
 public final class PostgresTokens {
   /**
    * The prefix of a logical decoding message with a token. Its content is the id of the transaction
@@ -11,11 +11,6 @@ public final class PostgresTokens {
   public static final String MESSAGE_PREFIX = "crosscut";
 
   public static final int TRANSACTION_ID_BYTES = Integer.BYTES;
-
-  /**
-   * The history of a position from a replica, which shows its timeline only to privileged roles.
-   */
-  public static final long UNKNOWN_TIMELINE = 0;
 
   private PostgresTokens() {}
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyContext.PendingWrite;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.postgresclient.WalIdentity.PrecedingCommit;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -124,12 +125,17 @@ final class TransactionTracker {
     DependencyContext context = contexts.get();
     PendingWrite write = context.startWrite();
     DriverSession.Reply reply =
-        session.execute(
-            formatTokenQuery(write, CURRENT_TRANSACTION_ID), "COMMIT", WalIdentity.POSITION_QUERY);
+        session.executeWithParameter(
+            write.getToken().encodeBytes(),
+            formatTokenQuery(CURRENT_TRANSACTION_ID),
+            "COMMIT",
+            WalIdentity.POSITION_QUERY);
     SQLException failure = reply.getException();
     if (failure == null) {
-      PositionDependency position = identity.parsePosition(reply.getLastRow());
       boolean hasStoredToken = reply.getRowCount() > 1;
+      PositionDependency position =
+          identity.parsePosition(
+              reply.getLastRow(), hasStoredToken ? readCommitMode(reply) : PrecedingCommit.NONE);
       if (hasStoredToken) {
         write.recordAcknowledgement(position);
       } else {
@@ -203,7 +209,9 @@ final class TransactionTracker {
   private @Nullable Object runAfterToken(String transactionIdSql, Operation operation)
       throws SQLException {
     PendingWrite write = contexts.get().startWrite();
-    DriverSession.Reply reply = session.execute(formatTokenQuery(write, transactionIdSql));
+    DriverSession.Reply reply =
+        session.executeWithParameter(
+            write.getToken().encodeBytes(), formatTokenQuery(transactionIdSql));
     reply.requireSuccess();
     Object result = runAndReadPositionOnError(operation);
     if (session.getTransactionState() != TransactionState.IDLE) {
@@ -211,8 +219,15 @@ final class TransactionTracker {
       return result;
     }
     try {
-      PositionDependency position = readPosition();
-      if (reply.getRowCount() > 0) {
+      boolean hasStoredToken = reply.getRowCount() > 0;
+      // The operation can have read more after its last commit.
+      PositionDependency position =
+          identity.parsePosition(
+              session.execute(WalIdentity.POSITION_QUERY).getLastRow(),
+              hasStoredToken && readCommitMode(reply) == PrecedingCommit.ASYNCHRONOUS
+                  ? PrecedingCommit.ASYNCHRONOUS
+                  : PrecedingCommit.NONE);
+      if (hasStoredToken) {
         write.recordAcknowledgement(position);
       } else {
         contexts.get().addDependency(position);
@@ -283,7 +298,15 @@ final class TransactionTracker {
   private PositionDependency readPosition(String... precedingStatements) throws SQLException {
     List<String> statements = new ArrayList<>(List.of(precedingStatements));
     statements.add(WalIdentity.POSITION_QUERY);
-    return identity.parsePosition(session.execute(statements.toArray(String[]::new)).getLastRow());
+    return identity.parsePosition(
+        session.execute(statements.toArray(String[]::new)).getLastRow(), PrecedingCommit.NONE);
+  }
+
+  /** Requires that {@code reply} starts with a row of {@link #formatTokenQuery}. */
+  private static PrecedingCommit readCommitMode(DriverSession.Reply reply) {
+    return reply.getFirstRow().get(1).equals("t")
+        ? PrecedingCommit.ASYNCHRONOUS
+        : PrecedingCommit.SYNCHRONOUS;
   }
 
   /** Follows a command that has succeeded. */
@@ -312,18 +335,18 @@ final class TransactionTracker {
   }
 
   /**
-   * Returns a query that yields a row if it has stored the token: on a primary, and unless {@code
-   * transactionIdSql} is null. Outside a transaction block the message commits by itself, so that
-   * it is as durable as the write that follows.
+   * Returns a query that yields a row if it has stored its parameter, the token: on a primary, and
+   * unless {@code transactionIdSql} is null. Outside a transaction block the message commits by
+   * itself, so that it is as durable as the write that follows.
    */
-  private String formatTokenQuery(PendingWrite write, String transactionIdSql) {
+  private String formatTokenQuery(String transactionIdSql) {
     return "SELECT pg_catalog.pg_logical_emit_message("
         + (session.getTransactionState() == TransactionState.IDLE)
         + ", '"
         + PostgresTokens.MESSAGE_PREFIX
-        + "', pg_catalog.xidsend(id) || "
-        + formatBytes(write.getToken().encodeBytes())
-        + ") FROM (SELECT "
+        + "', pg_catalog.xidsend(id) || ?), "
+        + WalHistory.IS_ASYNCHRONOUS_SQL
+        + " FROM (SELECT "
         + transactionIdSql
         + " AS id WHERE NOT pg_catalog.pg_is_in_recovery()) transaction WHERE id IS NOT NULL";
   }

@@ -5,13 +5,22 @@ import java.util.List;
 
 /** The constants of a server's WAL, which turn its positions into dependencies. */
 record WalIdentity(long streamId, long pageBytes, long segmentBytes) {
+  /** What the session has committed just before it reads a position. */
+  enum PrecedingCommit {
+    NONE,
+    SYNCHRONOUS,
+    /** Also after {@code SET LOCAL}, which the position's row does not show. */
+    ASYNCHRONOUS
+  }
+
   static final String QUERY =
       "SELECT system_identifier, wal_block_size, bytes_per_wal_segment"
           + " FROM pg_catalog.pg_control_system(), pg_catalog.pg_control_init()";
 
   /**
-   * Yields the name of the current WAL segment, which is empty on a replica, and a position that
-   * covers all visible data.
+   * Yields the name of the current WAL segment, which is empty on a replica, a position that covers
+   * all visible data, and the other parts of its {@link WalHistory}. A replica yields the timeline
+   * of its last written page instead of a run.
    *
    * <p>A primary's flush position would miss asynchronous commits. A replica shows a commit before
    * it raises its replay position, but only after it has received it. If it restores WAL from an
@@ -23,10 +32,13 @@ record WalIdentity(long streamId, long pageBytes, long segmentBytes) {
                   ELSE pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_insert_lsn()) END,
              CASE WHEN NOT is_replica THEN pg_catalog.pg_current_wal_insert_lsn()
                   WHEN receive >= replay THEN receive
-                  ELSE replay + 1 END - '0/0'
+                  ELSE replay + 1 END - '0/0',
+             CASE WHEN is_replica THEN (pg_catalog.pg_control_recovery()).min_recovery_end_timeline
+                  ELSE %s END, %s
       FROM pg_catalog.pg_is_in_recovery() is_replica, pg_catalog.pg_last_wal_replay_lsn() replay,
            pg_catalog.pg_last_wal_receive_lsn() receive\
-      """;
+      """
+          .formatted(WalHistory.RUN_ID_SQL, WalHistory.IS_ASYNCHRONOUS_SQL);
 
   private static final int PAGE_HEADER_BYTES = 24;
   private static final int SEGMENT_HEADER_BYTES = 40;
@@ -41,10 +53,11 @@ record WalIdentity(long streamId, long pageBytes, long segmentBytes) {
   }
 
   /** Takes the row of {@link #POSITION_QUERY}. */
-  PositionDependency parsePosition(List<String> row) {
+  PositionDependency parsePosition(List<String> row, PrecedingCommit commit) {
     long lsn = Long.parseLong(row.get(1));
     if (row.get(0).isEmpty()) {
-      return new PositionDependency(streamId, PostgresTokens.UNKNOWN_TIMELINE, lsn);
+      WalHistory history = new WalHistory(Long.parseLong(row.get(2)), 0, false, false);
+      return new PositionDependency(streamId, history.encodeHistory(), lsn);
     }
     // After a record that fills its page, the insert position is past the next page's header.
     if (lsn % segmentBytes == SEGMENT_HEADER_BYTES) {
@@ -52,7 +65,12 @@ record WalIdentity(long streamId, long pageBytes, long segmentBytes) {
     } else if (lsn % pageBytes == PAGE_HEADER_BYTES) {
       lsn -= PAGE_HEADER_BYTES;
     }
-    return new PositionDependency(
-        streamId, Long.parseLong(row.get(0).substring(0, TIMELINE_DIGIT_COUNT), 16), lsn);
+    WalHistory history =
+        new WalHistory(
+            Long.parseLong(row.get(0).substring(0, TIMELINE_DIGIT_COUNT), 16),
+            Long.parseLong(row.get(2)),
+            commit == PrecedingCommit.ASYNCHRONOUS || row.get(3).equals("t"),
+            commit == PrecedingCommit.SYNCHRONOUS);
+    return new PositionDependency(streamId, history.encodeHistory(), lsn);
   }
 }

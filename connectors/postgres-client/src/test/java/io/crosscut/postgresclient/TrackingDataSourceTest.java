@@ -426,7 +426,8 @@ class TrackingDataSourceTest {
     }
 
     assertHasSeen(commitLsn);
-    assertThat(getPosition().history()).isEqualTo(PostgresTokens.UNKNOWN_TIMELINE);
+    assertThat(WalHistory.decodeHistory(getPosition().history()))
+        .isEqualTo(new WalHistory(1, 0, false, false));
   }
 
   @Test
@@ -529,7 +530,7 @@ class TrackingDataSourceTest {
   private void assertReplacedBy(long commitLsn) throws SQLException {
     assertThat(context.getToken().dependencies()).containsExactly(getPosition());
     assertThat(getPosition().position()).isGreaterThanOrEqualTo(commitLsn);
-    assertThat(getPosition().history()).isEqualTo(1);
+    assertThat(WalHistory.decodeHistory(getPosition().history()).timeline()).isEqualTo(1);
   }
 
   private void assertHasSeen(long commitLsn) throws SQLException {

@@ -13,7 +13,10 @@ class WalIdentityTest {
   void insertPositionAfterAPageHeaderIsThePageBoundary(String insertLsn, long expectedLsn) {
     WalIdentity identity = new WalIdentity(7, 8192, 16 << 20);
 
-    assertThat(identity.parsePosition(List.of("0000001A0000000000000001", insertLsn)))
-        .isEqualTo(new PositionDependency(7, 26, expectedLsn));
+    assertThat(
+            identity.parsePosition(
+                List.of("0000001A0000000000000001", insertLsn, "3", "f"),
+                WalIdentity.PrecedingCommit.ASYNCHRONOUS))
+        .isEqualTo(new PositionDependency(7, 0x7_0000_001AL, expectedLsn));
   }
 }

@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A {@code [[postgres]]} table: a primary and its replicas. See docs/postgres.md. */
+/** A {@code [[postgres]]} table: a primary and its replicas. See docs/reference/postgres.md. */
 public record PostgresConfig(
     String name,
     String host,
@@ -26,11 +26,17 @@ public record PostgresConfig(
     @Nullable Path sslRootCertificateFile,
     @Nullable Path sslCertificateFile,
     @Nullable Path sslKeyFile,
-    @Nullable Integer timeoutMs)
+    @Nullable Integer timeoutMs,
+    @Nullable Long newBaseWalBytes)
     implements SourceConfig {
   public static final String SERVICE = "postgres";
 
   private static final int DEFAULT_TIMEOUT_MS = 2000;
+  private static final long MIN_DEFAULT_WAL_BYTES = 1L << 30;
+
+  /** So base backups add a quarter to the link's bytes, and a restore replays four times one. */
+  private static final long DEFAULT_WAL_BYTES_PER_BASE_BYTE = 4;
+
   private static final List<String> SSL_MODES =
       List.of("verify-full", "verify-ca", "require", "prefer", "disable");
   private static final Pattern LOOPBACK_HOST =
@@ -76,6 +82,8 @@ public record PostgresConfig(
         sslKeyFile == null ? "ssl_certificate_file" : "ssl_key_file",
         "is set alone; set both ssl_certificate_file and ssl_key_file, or neither");
     KeyConstraints.requireAtLeast("timeout_ms", timeoutMs, 100);
+    KeyConstraints.requireAtLeast(
+        "new_base_wal_bytes", newBaseWalBytes, KeyConstraints.MIN_LIMIT_BYTES);
   }
 
   public String getDatabaseName() {
@@ -85,6 +93,13 @@ public record PostgresConfig(
   public String selectSslMode(Address address) {
     return Objects.requireNonNullElse(
         sslMode, LOOPBACK_HOST.matcher(address.host()).matches() ? "prefer" : "verify-full");
+  }
+
+  /** Returns how much WAL after a base backup of {@code baseBytes} makes the next one due. */
+  public long computeNewBaseWalBytes(long baseBytes) {
+    return Objects.requireNonNullElse(
+        newBaseWalBytes,
+        Math.max(MIN_DEFAULT_WAL_BYTES, DEFAULT_WAL_BYTES_PER_BASE_BYTE * baseBytes));
   }
 
   public Duration getTimeout() {

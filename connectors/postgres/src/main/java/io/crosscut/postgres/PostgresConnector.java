@@ -1,18 +1,28 @@
 package io.crosscut.postgres;
 
 import io.crosscut.connector.Connector;
+import io.crosscut.connector.audit.RecoverySupport;
 import io.crosscut.connector.config.ClusterView;
+import io.crosscut.connector.external.WaitSupport;
+import io.crosscut.connector.restore.RebuildSupport;
 import io.crosscut.connector.restore.RestoreTarget;
+import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.RebuildOrigin;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.postgres.restore.PostgresRebuild;
+import io.crosscut.postgres.restore.PostgresRecovery;
 import io.crosscut.postgres.restore.PostgresRestoreTarget;
 import io.crosscut.postgres.source.PostgresSource;
 import io.crosscut.postgres.wal.WalPosition;
+import io.crosscut.postgresclient.PostgresTokens;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +31,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** Backs up an unmodified PostgreSQL server physically: a base backup, and then its WAL. */
-public final class PostgresConnector implements Connector {
+public final class PostgresConnector
+    implements Connector, RebuildSupport, RecoverySupport, WaitSupport {
   @Override
   public String getTableName() {
     return "postgres";
@@ -43,6 +54,20 @@ public final class PostgresConnector implements Connector {
   }
 
   @Override
+  public MarkerContent decodeContent(Marker marker) {
+    WalPosition end = WalPosition.decodeMarker(marker);
+    long streamId = PostgresTokens.computeStreamId(end.probe().systemIdentifier());
+    return dependency -> {
+      if (dependency.streamId() != streamId) {
+        return Presence.FOREIGN;
+      }
+      return dependency instanceof PositionDependency position
+          ? end.findPresence(position)
+          : Presence.ABSENT;
+    };
+  }
+
+  @Override
   public Source createSource(
       Supplier<? extends ClusterView> cluster, String sourceName, Clock clock, Disk disk) {
     return new PostgresSource(
@@ -55,6 +80,33 @@ public final class PostgresConnector implements Connector {
   @Override
   public RestoreTarget openRestoreTarget(Disk disk, Path directory, boolean isBulkLoad) {
     return new PostgresRestoreTarget(disk, directory);
+  }
+
+  @Override
+  public Recovery prepareRecovery(Path directory, SourceTopology source) throws IOException {
+    try (PostgresRestoreTarget target = new PostgresRestoreTarget(new SystemDisk(), directory)) {
+      return new PostgresRecovery(
+          directory.resolve(source.name()),
+          target.readWalEndLsn(source.name()),
+          System.getenv().getOrDefault("PATH", ""));
+    }
+  }
+
+  @Override
+  public Path getDataDirectory(Request request) {
+    return PostgresRebuild.getDataDirectory(request);
+  }
+
+  @Override
+  public Optional<RebuildOrigin> inspectDataDirectory(Disk disk, Request request)
+      throws IOException {
+    return PostgresRebuild.inspectDirectory(request);
+  }
+
+  /** Prepared transactions stay prepared, for their transaction manager. */
+  @Override
+  public RestoreTarget openRebuildTarget(Disk disk, Request request, LaterRecords laterRecords) {
+    return new PostgresRestoreTarget(disk, request.outputDirectory(), request);
   }
 
   /** The copy has production's roles, so the same role and password can back it up in turn. */
@@ -78,6 +130,7 @@ public final class PostgresConnector implements Connector {
         null,
         null,
         null,
-        null);
+        null,
+        original.map(PostgresConfig::newBaseWalBytes).orElse(null));
   }
 }

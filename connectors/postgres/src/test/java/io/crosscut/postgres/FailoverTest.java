@@ -4,21 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.external.CutClosure.MarkerExtension;
+import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.postgres.source.PostgresSource;
 import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.servers.postgres.PostgresCluster;
 import io.crosscut.servers.postgres.PostgresCluster.Replication;
 import io.crosscut.servers.postgres.PostgresServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FailoverTest {
   private static final String SUM_QUERY = "SELECT sum(id) FROM payment";
@@ -63,11 +68,22 @@ class FailoverTest {
     assertThat(extension.missing()).isEmpty();
     Marker atFork = backup.saveCut(extension.marker());
     assertThat(WalPosition.decodeMarker(atFork).lsn()).isLessThan(unreplicated.position());
-    backup.saveCut();
+    try (TrackedClient reader = new TrackedClient(cluster.listReplicas().getFirst())) {
+      awaitReplay(cluster.listReplicas().getFirst());
+      PositionDependency readAfterFork = reader.executeSql(SUM_QUERY);
+      assertThat(WalPosition.decodeMarker(backup.saveCut()).findPresence(readAfterFork))
+          .isEqualTo(Presence.PRESENT);
+    }
     primary.executeSql("INSERT INTO payment VALUES (4)");
     // Unlike a killed server, a paused one accepts connections and never answers.
     primary.getProcess().pause();
+    FutureTask<Marker> blockedProposal = new FutureTask<>(backup::proposeMarker);
+    new Thread(blockedProposal).start();
     primary = cluster.promoteReplica();
+    // The promotion ends the call, and not its timeout.
+    assertThatThrownBy(blockedProposal::get)
+        .hasCauseInstanceOf(IOException.class)
+        .hasMessageNotContaining("timeout_ms");
     primary.changeSetting("synchronous_standby_names", "");
     primary.executeSql("INSERT INTO payment VALUES (8)");
     backup.replaceAgent();
@@ -77,6 +93,121 @@ class FailoverTest {
     assertThat(backup.startCopy(atFork).queryValue(SUM_QUERY)).isEqualTo("1");
     assertThat(backup.startCopy(last).queryValue(SUM_QUERY)).isEqualTo("15");
     assertThat(backup.startCopy(backup.seedSource()).queryValue(SUM_QUERY)).isEqualTo("15");
+  }
+
+  enum AdvancedReplica {
+    RUNNING,
+    UNREACHABLE,
+    COPIED_AGAIN
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void commitThatOnlyAnotherQuorumMemberHadIsMissing(AdvancedReplica state) throws Exception {
+    startCluster(2, Replication.SYNCHRONOUS);
+    PostgresServer successor = cluster.listReplicas().getFirst();
+    PostgresServer advanced = cluster.listReplicas().getLast();
+    PositionDependency kept;
+    PositionDependency lost;
+    PositionDependency lostRead;
+    try (TrackedClient client = new TrackedClient(primary);
+        TrackedClient reader = new TrackedClient(advanced)) {
+      kept = client.executeSql("INSERT INTO payment VALUES (1)");
+      backup.saveCut();
+      awaitReplay(successor);
+      successor.disconnectFromPrimary();
+      lost = client.executeSql("INSERT INTO payment VALUES (2)");
+      awaitReplay(advanced);
+      lostRead = reader.executeSql(SUM_QUERY);
+      primary.getProcess().kill();
+    }
+    successor.promote();
+    successor.executeSql("INSERT INTO payment SELECT generate_series(1, 1000)");
+    if (state != AdvancedReplica.RUNNING) {
+      advanced.close();
+    }
+    if (state == AdvancedReplica.COPIED_AGAIN) {
+      new SystemDisk().deleteRecursively(advanced.getDataDirectory());
+      advanced.createReplica(successor);
+      advanced.start();
+    }
+    backup.source.reconnect();
+
+    Marker proposal = backup.proposeMarker();
+
+    assertThat(backup.source.extendMarker(proposal, List.of(kept, lost, lostRead)).missing())
+        .containsExactly(lost, lostRead);
+    assertThat(List.of(lost, lostRead))
+        .map(WalPosition.decodeMarker(proposal)::findPresence)
+        .containsOnly(Presence.LOST);
+  }
+
+  @Test
+  void commitThatOnlyAnUnlistedReplicaHadIsMissing() throws Exception {
+    startCluster(2, Replication.SYNCHRONOUS);
+    PostgresServer successor = cluster.listReplicas().getFirst();
+    PostgresServer unlisted = cluster.listReplicas().getLast();
+    assertThat(backup.source.inspectServer()).isEmpty();
+    backup.close();
+    backup =
+        new TestBackup(
+            cluster,
+            directory,
+            TestBackup.createConfig(
+                cluster, List.of(primary.getAddress(), successor.getAddress()), directory, 60_000));
+    assertThat(backup.source.inspectServer())
+        .singleElement()
+        .matches(finding -> finding.remedy().equals("add every replica to addresses"));
+    backup.seedSource();
+    backup.saveCut();
+    awaitReplay(successor);
+    successor.disconnectFromPrimary();
+    PositionDependency lost;
+    PositionDependency lostRead;
+    try (TrackedClient client = new TrackedClient(primary);
+        TrackedClient reader = new TrackedClient(unlisted)) {
+      lost = client.executeSql("INSERT INTO payment VALUES (2)");
+      awaitReplay(unlisted);
+      lostRead = reader.executeSql(SUM_QUERY);
+      primary.getProcess().kill();
+    }
+    successor.promote();
+    successor.executeSql("INSERT INTO payment SELECT generate_series(1, 1000)");
+    backup.source.reconnect();
+
+    assertThat(
+            backup.source.extendMarker(backup.proposeMarker(), List.of(lost, lostRead)).missing())
+        .containsExactly(lost, lostRead);
+  }
+
+  @Test
+  void readOnAFormerPrimaryWithoutARewindIsUntracked() throws Exception {
+    startCluster(1, Replication.SYNCHRONOUS);
+    PostgresServer former = primary;
+    PostgresServer successor = cluster.listReplicas().getFirst();
+    backup.saveCut();
+    awaitReplay(successor);
+    successor.disconnectFromPrimary();
+    former.executeSql("SET synchronous_commit = local", "INSERT INTO payment VALUES (2)");
+    former.getProcess().kill();
+    successor.promote();
+    successor.executeSql("INSERT INTO payment SELECT generate_series(1, 10000)");
+    Files.writeString(former.getDataDirectory().resolve("standby.signal"), "");
+    former.start();
+    former.followPrimary(successor);
+    assertThat(former.queryValue(SUM_QUERY)).isEqualTo("2");
+    PositionDependency lostRead;
+    try (TrackedClient reader = new TrackedClient(former)) {
+      lostRead = reader.executeSql(SUM_QUERY);
+    }
+    backup.source.reconnect();
+
+    MarkerExtension extension =
+        backup.source.extendMarker(backup.proposeMarker(), List.of(lostRead));
+
+    assertThat(extension.unverifiable()).containsExactly(lostRead);
+    assertThat(WalPosition.decodeMarker(extension.marker()).findPresence(lostRead))
+        .isEqualTo(Presence.UNVERIFIABLE);
   }
 
   @Test
@@ -124,9 +255,7 @@ class FailoverTest {
     PostgresServer replica = cluster.listReplicas().getFirst();
     Marker replicated = backup.saveCut();
     awaitReplay(replica);
-    replica.followPrimary(null);
-    primary.waitUntil(
-        () -> replica.queryValue("SELECT count(*) FROM pg_stat_wal_receiver").equals("0"));
+    replica.disconnectFromPrimary();
     primary.executeSql("INSERT INTO payment VALUES (1)");
     Marker lost = backup.saveCut();
     primary.getProcess().kill();
@@ -184,6 +313,9 @@ class FailoverTest {
             return false;
           } catch (SourceDivergedException e) {
             return true;
+          } catch (IOException e) {
+            backup.source.reconnect();
+            return false;
           }
         });
   }

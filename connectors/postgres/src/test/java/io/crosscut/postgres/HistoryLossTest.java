@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.external.CutClosure.MarkerExtension;
+import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.postgres.wal.Lsn;
@@ -25,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One server crashes, returns with an old disk, discards its backlog, or has damaged data. */
 class HistoryLossTest {
@@ -72,10 +76,120 @@ class HistoryLossTest {
     MarkerExtension extension = backup.source.extendMarker(proposal, List.of(seen));
 
     assertThat(WalPosition.decodeMarker(proposal).lsn()).isLessThan(seen.position());
-    assertThat(extension).isEqualTo(new MarkerExtension(proposal, List.of()));
+    assertThat(extension).isEqualTo(new MarkerExtension(proposal, List.of(), List.of(seen)));
     server.executeSql("INSERT INTO payment VALUES (2)");
     assertThat(backup.startCopy(backup.saveCut()).queryValue("SELECT sum(id) FROM payment"))
         .isEqualTo("3");
+  }
+
+  /** With {@code isRead}, the dependency is that of a synchronous session that has read the row. */
+  @ParameterizedTest
+  @CsvSource({
+    "SET LOCAL synchronous_commit = off, false",
+    "ALTER ROLE application SET synchronous_commit = off, true"
+  })
+  void asynchronousCommitThatACrashLostIsMissing(String setting, boolean isRead) throws Exception {
+    PositionDependency kept;
+    PositionDependency lost;
+    try (TrackedClient writer = new TrackedClient(server);
+        TrackedClient reader = new TrackedClient(server)) {
+      kept = writer.executeSql("BEGIN", setting, "INSERT INTO payment VALUES (1)", "COMMIT");
+      backup.saveCut();
+      server.pauseBackgroundProcess("walwriter");
+      lost =
+          writer.executeSql(
+              "BEGIN",
+              "SET LOCAL synchronous_commit = off",
+              "INSERT INTO payment VALUES (2)",
+              "COMMIT");
+      lost = isRead ? reader.executeSql("SELECT * FROM payment") : lost;
+      server.getProcess().kill();
+    }
+    server.start();
+    backup.source.reconnect();
+    assertThat(server.queryValue("SELECT sum(id) FROM payment")).isEqualTo("1");
+    PositionDependency later;
+    try (TrackedClient writer = new TrackedClient(server)) {
+      later = writer.executeSql("INSERT INTO payment SELECT generate_series(1, 1000)");
+    }
+
+    // The WAL has passed the lost position again, and the agent that has seen the crash is gone.
+    backup.saveCut();
+    backup.replaceAgent();
+    Marker proposal = backup.proposeMarker();
+    assertThat(backup.source.extendMarker(proposal, List.of(kept, lost, later)).missing())
+        .containsExactly(lost);
+    assertThat(List.of(kept, lost, later))
+        .map(WalPosition.decodeMarker(proposal)::findPresence)
+        .containsExactly(Presence.PRESENT, Presence.LOST, Presence.PRESENT);
+  }
+
+  @Test
+  void readOfAnotherSessionsLostCommitIsUnverifiable() throws Exception {
+    PositionDependency committed;
+    PositionDependency read;
+    try (TrackedClient writer = new TrackedClient(server);
+        TrackedClient reader = new TrackedClient(server)) {
+      PositionDependency own = writer.executeSql("INSERT INTO payment VALUES (1)");
+      // Other sessions can insert WAL between a commit and the read of its position.
+      committed = new PositionDependency(own.streamId(), own.history(), own.position() + 800);
+      server.pauseBackgroundProcess("walwriter");
+      server.executeSql("SET synchronous_commit = off", "INSERT INTO payment VALUES (2)");
+      read = reader.executeSql("SELECT * FROM payment");
+      server.getProcess().kill();
+    }
+    server.start();
+    backup.source.reconnect();
+    assertThat(server.queryValue("SELECT sum(id) FROM payment")).isEqualTo("1");
+
+    Marker proposal = backup.proposeMarker();
+
+    assertThat(backup.source.extendMarker(proposal, List.of(committed, read)))
+        .isEqualTo(new MarkerExtension(proposal, List.of(), List.of(read)));
+    assertThat(List.of(committed, read))
+        .map(WalPosition.decodeMarker(proposal)::findPresence)
+        .containsExactly(Presence.PRESENT, Presence.UNVERIFIABLE);
+  }
+
+  @Test
+  void commitsThatSeveralRestartsBetweenTwoMarkersLostAreMissing() throws Exception {
+    List<ExternalDependency> lost = List.of(loseCommitInACrash(), loseCommitInACrash());
+    server.stop();
+    server.start();
+    backup.source.reconnect();
+
+    assertThat(backup.source.extendMarker(backup.proposeMarker(), lost).missing()).isEqualTo(lost);
+
+    // The markers of a new base know no earlier run.
+    backup.seedSource();
+    assertThat(backup.source.extendMarker(backup.proposeMarker(), lost).unverifiable())
+        .isEqualTo(lost);
+  }
+
+  /** Returns after the restarted server has written past the lost commit's position. */
+  private PositionDependency loseCommitInACrash() throws Exception {
+    PositionDependency lost;
+    try (TrackedClient writer = new TrackedClient(server)) {
+      server.pauseBackgroundProcess("walwriter");
+      lost = writer.executeSql("SET synchronous_commit = off", "INSERT INTO payment VALUES (-1)");
+      server.getProcess().kill();
+    }
+    server.start();
+    server.executeSql("INSERT INTO payment SELECT generate_series(1, 1000)");
+    assertThat(server.queryValue("SELECT min(id) FROM payment")).isEqualTo("1");
+    return lost;
+  }
+
+  @Test
+  void serverIsEmptyUntilATableOfAnyDatabaseHasARow() throws Exception {
+    server.executeSql("CREATE DATABASE other");
+    assertThat(backup.source.isEmpty()).isTrue();
+
+    server.runProgram("psql", "--dbname=other", "--command=CREATE TABLE item AS SELECT 1");
+    assertThat(backup.source.isEmpty()).isFalse();
+
+    server.executeSql("REVOKE CONNECT ON DATABASE other FROM PUBLIC");
+    assertThatThrownBy(backup.source::isEmpty).hasMessageContaining("other");
   }
 
   @Test

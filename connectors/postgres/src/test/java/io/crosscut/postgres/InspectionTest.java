@@ -188,7 +188,8 @@ class InspectionTest {
               null,
               Path.of(certificate + ".public"),
               Path.of(certificate + ".key"),
-              60_000);
+              60_000,
+              null);
 
       assertThat(inspectServer(config)).isEmpty();
     }
@@ -230,7 +231,8 @@ class InspectionTest {
         rootCertificate == null ? null : Path.of(rootCertificate + ".public"),
         null,
         null,
-        60_000);
+        60_000,
+        null);
   }
 
   /** Returns a file with a self-signed certificate and its key. Two more files have one each. */

@@ -1,39 +1,44 @@
 package io.crosscut.postgres;
 
+import static java.lang.Long.parseLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.Marker;
-import io.crosscut.connector.source.MutationReader;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ForwardingDisk;
-import io.crosscut.platform.codec.ByteReader;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.system.SystemDisk;
-import io.crosscut.postgres.base.BackupDirectory;
+import io.crosscut.postgres.restore.PostgresRecovery;
 import io.crosscut.postgres.source.PostgresSource;
+import io.crosscut.postgres.wal.BaseState;
 import io.crosscut.postgres.wal.Lsn;
 import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.servers.ServerProcess;
 import io.crosscut.servers.ServerUser;
 import io.crosscut.servers.postgres.PostgresCluster;
+import io.crosscut.servers.postgres.PostgresPrograms;
 import io.crosscut.servers.postgres.PostgresServer;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -54,6 +59,7 @@ class RestoreTest {
   @TempDir static Path directory;
   private static PostgresCluster cluster;
   private static PostgresServer server;
+  private final Map<Marker, String> paymentCountsByCut = new HashMap<>();
   private TestBackup backup;
 
   @BeforeAll
@@ -117,6 +123,40 @@ class RestoreTest {
         assertThat(copy.runProgram("pg_amcheck", "--install-missing", "--heapallindexed"))
             .isEmpty();
       }
+    }
+  }
+
+  @Test
+  void drillScansEveryDatabaseAndFindsAReplayThatEndsEarly() throws Exception {
+    server.executeSql("CREATE DATABASE \"-a 'b\"", "CREATE TABLE \"a $$ b\" (id int)");
+    try {
+      backup.seedSource();
+      server.executeSql("INSERT INTO payment SELECT generate_series(1, 50)");
+      Marker cut = backup.saveCut();
+      long cutLsn = WalPosition.decodeMarker(cut).lsn();
+      String searchPath = PostgresPrograms.findOrInstall().binaryDirectory().toString();
+
+      assertThat(new PostgresRecovery(backup.restoreCut(cut), cutLsn, searchPath).verifyRecovery())
+          .contains(Lsn.formatLsn(cutLsn), "read 50 rows of 2 tables", "each of 3 databases");
+
+      Path damagedCopy = backup.restoreCut(cut);
+      String[] location =
+          server
+              .queryValue(
+                  "SELECT file_name || ' ' || file_offset FROM pg_walfile_name_offset('%s')"
+                      .formatted(Lsn.formatLsn(cutLsn - Long.BYTES)))
+              .split(" ", -1);
+      try (RandomAccessFile segment =
+          new RandomAccessFile(damagedCopy.resolve("pg_wal", location[0]).toFile(), "rw")) {
+        segment.seek(Long.parseLong(location[1]));
+        int intactByte = segment.read();
+        segment.seek(Long.parseLong(location[1]));
+        segment.write(~intactByte);
+      }
+      assertThatThrownBy(new PostgresRecovery(damagedCopy, cutLsn, searchPath)::verifyRecovery)
+          .hasMessageContaining("but the cut ends at " + Lsn.formatLsn(cutLsn));
+    } finally {
+      server.executeSql("DROP DATABASE \"-a 'b\"");
     }
   }
 
@@ -272,6 +312,16 @@ class RestoreTest {
   }
 
   @Test
+  void seedingKeepsTheSpoolOfAnotherRunningAgent() throws Exception {
+    try (SourceSnapshot first = backup.source.openSnapshot();
+        PostgresSource other = backup.createSource();
+        SourceSnapshot _ = other.openSnapshot()) {
+      assertThat(directory.resolve("spool").toFile().list()).hasSize(2);
+      assertThat(TestBackup.readSnapshot(first)).isNotEmpty();
+    }
+  }
+
+  @Test
   void copyStartsIfProductionKeepsItsConfigurationElsewhere() throws Exception {
     Marker cut = backup.seedSource();
     Path output = backup.createOutputDirectory();
@@ -290,54 +340,87 @@ class RestoreTest {
     }
   }
 
-  /** Expiry can then replace a base without the primary. See journal/postgres-expiry.md. */
   @Test
-  void deltasAlsoContinueABaseThatWasMadeByReplayingTheBackup() throws Exception {
-    Marker first = backup.seedSource();
+  void newBaseReplacesTheWalWithoutAGapAlsoIfAnotherAgentTakesOver() throws Exception {
+    backup.close();
+    backup =
+        new TestBackup(
+            cluster,
+            directory,
+            TestBackup.createConfig(
+                cluster, cluster.listAddresses(), directory, 60_000, 1_000_000L));
     server.executeSql(
-        "INSERT INTO payment VALUES (1)",
-        "SELECT pg_switch_wal()",
-        "CHECKPOINT",
-        "INSERT INTO payment VALUES (2)");
-    Marker floor = backup.saveCut();
-    server.executeSql("INSERT INTO payment VALUES (4)");
-    Marker cut = backup.saveCut();
-    Path replayed = backup.restoreCut(floor);
-    Files.move(replayed.resolve("recovery.signal"), replayed.resolve("standby.signal"));
-    Files.writeString(replayed.resolve("postgresql.auto.conf"), "hot_standby = on\n");
-    long redoLsn;
-    try (PostgresServer standby = cluster.startCopy(replayed)) {
-      standby.waitUntil(() -> standby.queryValue("SELECT sum(id) FROM payment").equals("3"));
-      standby.executeSql("CHECKPOINT");
-      redoLsn = Lsn.parseLsn(standby.queryValue("SELECT redo_lsn FROM pg_control_checkpoint()"));
-      standby.stop();
-    }
+        "CREATE TABLE dropped AS SELECT 1",
+        "CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 20000)");
+    String droppedFile = server.queryValue("SELECT pg_relation_filepath('dropped')");
+    backup.seedSource();
+    server.executeSql("DROP TABLE dropped");
 
-    Path output = backup.createOutputDirectory();
-    Path partial = output.resolve("ledger.postgres-partial");
-    try (BackupDirectory rebased = new BackupDirectory(new SystemDisk(), partial)) {
-      // The two metadata keys, and the WAL entries from the segment of the restartpoint on.
-      List<byte[]> records = backup.listRecords(cut);
-      for (int index = 0; index < records.size(); index++) {
-        byte[] record = records.get(index);
-        if (index < 2 || readEntryOffset(record) >= redoLsn - redoLsn % (16 << 20)) {
-          MutationReader.visitMutations(record, 0, record.length, rebased);
-        }
+    Marker withFirstPart = saveCutsUntil(bases -> bases.next() != null);
+    long abandonedId = decodeBases(withFirstPart).next().id();
+    backup.storeUpload();
+    // The next agent must ship this marker's part without having its file.
+    Marker proposal = backup.proposeMarker();
+    assertThat(decodeBases(proposal).addedParts()).hasSize(1);
+    backup.replaceAgent();
+    backup.saveCut(proposal);
+    Marker first = saveCutsUntil(bases -> bases.current().id() != 0);
+    long firstId = decodeBases(first).current().id();
+    assertThat(firstId).isNotEqualTo(abandonedId);
+    Marker second = saveCutsUntil(bases -> bases.current().id() != firstId);
+
+    for (Marker cut : List.of(withFirstPart, first)) {
+      try (PostgresServer copy = backup.startCopy(cut)) {
+        assertThat(countPayments(copy)).isEqualTo(paymentCountsByCut.get(cut));
       }
-      rebased.syncState();
-      assertThat(rebased.getWalStartLsn()).isGreaterThan(WalPosition.decodeMarker(first).lsn());
     }
-    new SystemDisk().deleteRecursively(replayed.resolve("pg_wal"));
-    Files.createDirectory(replayed.resolve("pg_wal"));
-    Files.delete(replayed.resolve("postgresql.auto.conf"));
-    Files.move(replayed, partial.resolve("files"), StandardCopyOption.REPLACE_EXISTING);
+    Path output = backup.createOutputDirectory();
     try (RestoreTarget target = TestBackup.openTarget(output)) {
-      target.completeRestore(backup.view);
+      SourceWriter writer = backup.openWriter(target);
+      backup.writeBlobs(writer);
+      TestBackup.commitBatch(writer, backup.listRecords(second), new byte[0]);
+      writer.syncRecords();
     }
+    Path partial = output.resolve("ledger.postgres-partial");
+    BaseState.Base base = decodeBases(second).current();
+    assertThat(partial.resolve("parts").toFile().list()).hasSize(base.partCount());
+    assertThat(Stream.of(partial.resolve("wal").toFile().list()).map(name -> parseLong(name, 16)))
+        .allMatch(segmentLsn -> segmentLsn >= base.startLsn());
+    completeDespiteFailures(output);
+    assertThat(output.resolve("ledger").resolve(droppedFile)).doesNotExist();
+    try (PostgresServer copy = cluster.startCopy(output.resolve("ledger"))) {
+      assertThat(countPayments(copy)).isEqualTo(paymentCountsByCut.get(second));
+    }
+    backup.source.retainFrom(second);
+    backup.close();
+    server.waitUntil(() -> directory.resolve("spool").toFile().list().length == 0);
+  }
 
-    try (PostgresServer copy = cluster.startCopy(output.resolve(TestBackup.SOURCE_NAME))) {
-      assertThat(copy.queryValue("SELECT sum(id) FROM payment")).isEqualTo("7");
+  /** Writes, stores one part and saves a cut, until a cut's base backups meet {@code condition}. */
+  private Marker saveCutsUntil(Predicate<BaseState> condition) throws Exception {
+    Marker start = backup.lastMarker;
+    for (int index = 0; index < 3; index++) {
+      server.executeSql("SELECT pg_switch_wal()", "SELECT pg_current_xact_id()");
     }
+    while (!condition.test(decodeBases(backup.lastMarker))) {
+      assertThat(backup.lastMarker.epoch() - start.epoch()).isLessThan(3000);
+      // An immediate checkpoint also ends the delays of a spread one.
+      server.executeSql(
+          "INSERT INTO payment VALUES (" + backup.lastMarker.epoch() + ")", "CHECKPOINT");
+      backup.source.retainFrom(backup.lastMarker);
+      backup.storeUpload();
+      paymentCountsByCut.put(backup.saveCut(), countPayments(server));
+      Thread.sleep(50);
+    }
+    return backup.lastMarker;
+  }
+
+  private static BaseState decodeBases(Marker marker) {
+    return WalPosition.decodeMarker(marker).bases();
+  }
+
+  private static String countPayments(PostgresServer target) throws Exception {
+    return target.queryValue("SELECT count(*) FROM payment");
   }
 
   @Test
@@ -378,14 +461,6 @@ class RestoreTest {
         assertThat(e).hasMessage("injected failure");
       }
     }
-  }
-
-  /** Returns -1 for a record that is no append. */
-  private static long readEntryOffset(byte[] record) throws IOException {
-    ByteWriter append = new ByteWriter();
-    new MutationWriter(append).append(0, ByteBuffer.allocate(0), ByteBuffer.allocate(0));
-    ByteReader input = new ByteReader(record, 0, record.length);
-    return input.readByte() == append.getArray()[0] ? input.readVarLong() : -1;
   }
 
   private static ByteBuffer joinRecords(List<byte[]> records) {

@@ -1,5 +1,7 @@
 package io.crosscut.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.connector.external.DependencyCursor;
@@ -10,6 +12,8 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.connector.source.StagedUploads;
+import io.crosscut.connector.source.UploadListing;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.system.SystemClock;
@@ -19,6 +23,7 @@ import io.crosscut.servers.postgres.PostgresCluster;
 import io.crosscut.servers.postgres.PostgresServer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -68,6 +73,7 @@ final class TestBackup implements Closeable {
   private final Path directory;
   private final List<byte[]> records = new ArrayList<>();
   private final Map<Marker, Integer> recordCounts = new HashMap<>();
+  private final Map<UUID, ByteBuffer> blobs = new HashMap<>();
   private SourceCursor cursor;
 
   /** {@code directory} is that of {@code cluster}, so that the server's user can reach copies. */
@@ -88,6 +94,15 @@ final class TestBackup implements Closeable {
 
   static PostgresConfig createConfig(
       PostgresCluster cluster, List<Address> addresses, Path directory, int timeoutMs) {
+    return createConfig(cluster, addresses, directory, timeoutMs, null);
+  }
+
+  static PostgresConfig createConfig(
+      PostgresCluster cluster,
+      List<Address> addresses,
+      Path directory,
+      int timeoutMs,
+      Long newBaseWalBytes) {
     return new PostgresConfig(
         SOURCE_NAME,
         "localhost",
@@ -100,7 +115,8 @@ final class TestBackup implements Closeable {
         null,
         null,
         null,
-        timeoutMs);
+        timeoutMs,
+        newBaseWalBytes);
   }
 
   /** Returns the source of another agent. */
@@ -128,6 +144,28 @@ final class TestBackup implements Closeable {
     source.retainFrom(lastMarker);
     cursor = source.openCursor(lastMarker);
     return lastMarker;
+  }
+
+  /** Stores the first listed upload, if there is one. */
+  void storeUpload() throws IOException {
+    for (UploadListing.Upload upload : source.listUploads().stream().limit(1).toList()) {
+      ByteBuffer content = ByteBuffer.allocate((int) upload.writtenBytes());
+      for (int offset = 0; offset < content.limit(); offset += StagedUploads.CHUNK_BYTES) {
+        ByteBuffer chunk = content.slice(offset, StagedUploads.CHUNK_BYTES);
+        assertThat(source.readBlob(upload.blobId(), offset, chunk)).isTrue();
+      }
+      blobs.put(upload.blobId(), content);
+      source.recordStoredUpload(upload.blobId());
+    }
+  }
+
+  /** Writes every stored upload, also those that no record of the restored cut names. */
+  void writeBlobs(SourceWriter writer) throws IOException {
+    for (Map.Entry<UUID, ByteBuffer> blob : blobs.entrySet()) {
+      try (SourceWriter.BlobWriter file = writer.createBlob(blob.getKey())) {
+        file.writeChunk(0, blob.getValue().duplicate());
+      }
+    }
   }
 
   void readOpenEpoch() throws IOException {
@@ -173,6 +211,7 @@ final class TestBackup implements Closeable {
     Path output = createOutputDirectory();
     try (RestoreTarget target = openTarget(output)) {
       SourceWriter writer = openWriter(target);
+      writeBlobs(writer);
       commitBatch(writer, listRecords(cut), new byte[] {1});
       writer.syncRecords();
       target.completeRestore(view);

@@ -8,6 +8,7 @@ import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.s3client.JournalEntry.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Applies rule 24 to the requests of one context on one bucket. */
@@ -89,7 +90,14 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
 
   private void addItems(List<String> itemIds) {
     itemIds.forEach(
-        itemId -> context.addDependency(new ItemDependency(names.objectStreamId(), itemId)));
+        itemId ->
+            context.addItem(new ItemDependency(names.objectStreamId(), itemId), this::storeItems));
+  }
+
+  private Optional<PositionDependency> storeItems(List<ItemDependency> items) {
+    CompletableFuture<PositionDependency> position =
+        publishEntries(Kind.INTENT, DependencyToken.createToken(items), List.of());
+    return journal.awaitAcknowledgement(position) ? Optional.of(position.join()) : Optional.empty();
   }
 
   private static List<String> formatItemIds(List<VersionReference> versions) {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The value of one record in a bucket's journal topic. docs/s3.md specifies the encoding.
+ * The value of one record in a bucket's journal topic. docs/reference/s3.md specifies the encoding.
  *
  * @param items keys for an {@link Kind#INTENT}, and otherwise item ids of versions
  */

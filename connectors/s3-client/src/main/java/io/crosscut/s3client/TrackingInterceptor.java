@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyToken;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -57,6 +58,8 @@ final class TrackingInterceptor implements ExecutionInterceptor {
     }
   }
 
+  private record CopySource(DependencyRecorder recorder, String key, @Nullable String versionId) {}
+
   private static final ExecutionAttribute<Call> CALL = new ExecutionAttribute<>("CrosscutCall");
   private static final ExecutionAttribute<DeleteObjectsResponse> DELETIONS =
       new ExecutionAttribute<>("CrosscutDeletions");
@@ -64,7 +67,7 @@ final class TrackingInterceptor implements ExecutionInterceptor {
 
   /** The SDK has encoded a copy's source bucket, key and version id before any interceptor runs. */
   private static final Pattern COPY_SOURCE =
-      Pattern.compile("/?([^/]+)/([^?]+)(?:\\?versionId=.*)?");
+      Pattern.compile("/?([^/]+)/([^?]+)(?:\\?versionId=(.*))?");
 
   /** Not modified, not found, a delete marker, a conflict, a failed condition, a bad range. */
   private static final Set<Integer> REVEALING_STATUS_CODES = Set.of(304, 404, 405, 409, 412, 416);
@@ -114,8 +117,8 @@ final class TrackingInterceptor implements ExecutionInterceptor {
           .metadata(MetadataToken.addToken(upload.bucket(), upload.key(), upload.metadata(), token))
           .build();
     }
-    if (request instanceof CopyObjectRequest) {
-      recordCopySource(call, null);
+    if (request instanceof CopyObjectRequest copy) {
+      request = pinCopySource(call, copy);
     }
     List<String> keys = listWrittenKeys(call);
     if (!keys.isEmpty()) {
@@ -270,21 +273,54 @@ final class TrackingInterceptor implements ExecutionInterceptor {
     remainingKeys.forEach(lookup::recordKey);
   }
 
+  /**
+   * Makes {@code copy} name the version of its source, and records that version. The intent
+   * precedes the copy, and would otherwise lack a version that is written between the two.
+   */
+  @SuppressWarnings("deprecation") // The SDK has replaced the source's own fields by copySource.
+  private CopyObjectRequest pinCopySource(Call call, CopyObjectRequest copy) {
+    CopySource source = findCopySource(call);
+    if (source == null) {
+      return copy;
+    }
+    if (source.versionId() != null) {
+      recordCopySource(call, source.versionId());
+      return copy;
+    }
+    return createLookup(call, source.recorder())
+        .recordNewestVersion(source.key())
+        .map(id -> copy.copySource() + "?versionId=" + URLEncoder.encode(id, UTF_8))
+        .map(pinned -> copy.toBuilder().copySource(pinned).build())
+        .orElse(copy);
+  }
+
   /** Records that {@code call}, if it is a copy, reads its source. */
   private void recordCopySource(Call call, @Nullable String copiedVersionId) {
+    CopySource source = findCopySource(call);
+    if (source != null && copiedVersionId == null) {
+      createLookup(call, source.recorder()).recordKey(source.key());
+    } else if (source != null && copiedVersionId != null) {
+      source
+          .recorder()
+          .recordReads(List.of(new VersionReference(source.key(), copiedVersionId, 0)));
+    }
+  }
+
+  /** Returns null unless {@code call} copies from a bucket that is backed up. */
+  private @Nullable CopySource findCopySource(Call call) {
     Matcher source = COPY_SOURCE.matcher(call.findField("CopySource").orElse(""));
     BucketNames names = source.matches() ? buckets.get(source.group(1)) : null;
-    if (names == null) {
-      return;
-    }
-    // In a path, a plus sign is not a space.
-    String key = URLDecoder.decode(source.group(2).replace("+", "%2B"), UTF_8);
-    DependencyRecorder recorder = new DependencyRecorder(names, call.context(), journal);
-    if (copiedVersionId == null) {
-      createLookup(call, recorder).recordKey(key);
-    } else {
-      recorder.recordReads(List.of(new VersionReference(key, copiedVersionId, 0)));
-    }
+    return names == null
+        ? null
+        : new CopySource(
+            new DependencyRecorder(names, call.context(), journal),
+            decodePath(source.group(2)),
+            source.group(3) == null ? null : decodePath(source.group(3)));
+  }
+
+  /** In a path, a plus sign is not a space. */
+  private static String decodePath(String encoded) {
+    return URLDecoder.decode(encoded.replace("+", "%2B"), UTF_8);
   }
 
   /** Returns null for a lookup, and for a bucket that is not backed up. */

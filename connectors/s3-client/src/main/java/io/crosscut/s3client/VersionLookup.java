@@ -5,14 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Request;
 
 /**
@@ -65,6 +68,33 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
   }
 
   /**
+   * Records the newest version of {@code key}, and returns its id; empty after an omission.
+   *
+   * @throws NoSuchKeyException if the key is absent or deleted
+   */
+  Optional<String> recordNewestVersion(String key) {
+    try {
+      HeadObjectResponse head =
+          client.headObject(
+              request ->
+                  request
+                      .bucket(recorder.names().bucket())
+                      .key(key)
+                      .overrideConfiguration(createOverrides()));
+      VersionReference version =
+          VersionReference.createReference(key, head.versionId(), head.lastModified());
+      recorder.recordReads(List.of(version));
+      return Optional.of(version.versionId());
+    } catch (NoSuchKeyException e) {
+      recordKey(key);
+      throw e;
+    } catch (SdkException e) {
+      recorder.context().recordOmission();
+      return Optional.empty();
+    }
+  }
+
+  /**
    * Records all versions under {@code prefix} after {@code startAfter}, up to the first key that
    * fails {@code isInRange}. Delete markers count, because a listing also reveals absent keys.
    */
@@ -91,6 +121,13 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
   }
 
   private ListObjectVersionsRequest.Builder startRequest(@Nullable String prefix) {
+    return ListObjectVersionsRequest.builder()
+        .bucket(recorder.names().bucket())
+        .prefix(prefix)
+        .overrideConfiguration(createOverrides());
+  }
+
+  private AwsRequestOverrideConfiguration createOverrides() {
     AwsRequestOverrideConfiguration.Builder overrides =
         AwsRequestOverrideConfiguration.builder().putExecutionAttribute(IS_LOOKUP, true);
     origin
@@ -100,9 +137,6 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
               original.credentialsIdentityProvider().ifPresent(overrides::credentialsProvider);
               original.apiCallTimeout().ifPresent(overrides::apiCallTimeout);
             });
-    return ListObjectVersionsRequest.builder()
-        .bucket(recorder.names().bucket())
-        .prefix(prefix)
-        .overrideConfiguration(overrides.build());
+    return overrides.build();
   }
 }

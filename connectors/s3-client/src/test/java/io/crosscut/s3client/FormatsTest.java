@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Pins the formats that docs/s3.md specifies, which other releases and languages share. */
+/**
+ * Pins the formats that docs/reference/s3.md specifies, which other releases and languages share.
+ */
 class FormatsTest {
   private static final String EMPTY_TOKEN_HEX = "d000ca70baae";
 

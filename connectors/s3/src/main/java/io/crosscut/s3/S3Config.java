@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An {@code [[s3]]} table: one versioned bucket. docs/s3.md describes the keys. */
+/** An {@code [[s3]]} table: one versioned bucket. docs/reference/s3.md describes the keys. */
 public record S3Config(
     String name,
     String host,

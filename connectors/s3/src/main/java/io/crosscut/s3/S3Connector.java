@@ -1,8 +1,12 @@
 package io.crosscut.s3;
 
+import io.crosscut.connector.audit.ChangeCollector;
+import io.crosscut.connector.audit.StrandedWrite.Change;
+import io.crosscut.connector.audit.WriteDecoding;
 import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.connector.external.ItemCoverage;
+import io.crosscut.connector.external.WaitSupport;
 import io.crosscut.connector.restore.ServerConnector;
 import io.crosscut.connector.restore.StagedSource;
 import io.crosscut.connector.source.Marker;
@@ -23,7 +27,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** The connector of {@code [[s3]]} tables. It loads no driver class before it contacts a server. */
-public final class S3Connector implements ServerConnector, ItemCoverage {
+public final class S3Connector
+    implements ServerConnector, WriteDecoding, ItemCoverage, WaitSupport {
   @Override
   public String getTableName() {
     return "s3";
@@ -71,9 +76,20 @@ public final class S3Connector implements ServerConnector, ItemCoverage {
   }
 
   @Override
+  public MarkerContent decodeContent(Marker marker) {
+    return S3Position.fromMarker(marker)::findDependency;
+  }
+
+  @Override
   public Source createSource(
       Supplier<? extends ClusterView> cluster, String sourceName, Clock clock, Disk disk) {
     return new S3Source(cluster.get().getSource(sourceName, S3Config.class));
+  }
+
+  @Override
+  public List<Change> decodeWrites(String stream, byte[] bytes, int offset, int length)
+      throws IOException {
+    return new ChangeCollector().collectChanges(bytes, offset, length);
   }
 
   @Override

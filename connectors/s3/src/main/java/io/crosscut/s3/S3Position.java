@@ -1,37 +1,56 @@
 package io.crosscut.s3;
 
+import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.platform.codec.ByteReader;
+import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.s3.bucket.ObjectVersion;
+import io.crosscut.s3.log.MarkerNode;
 import io.crosscut.s3.log.MarkerNode.Link;
 import io.crosscut.s3.log.MarkerNode.Progress;
 import io.crosscut.s3client.BucketNames;
-import io.crosscut.s3client.VersionReference;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The position of a bucket's only stream. {@code node} determines its records. The other components
- * repeat that node's {@link Progress}, for readers that cannot reach production.
+ * repeat that node's {@link Progress} and the bucket's ids, for readers that cannot reach
+ * production.
  *
  * @param node has a negative offset in a tail
+ * @param newestVersion shows an old disk of the bucket even if the marker topic has lost the node
  */
-public record S3Position(Link node, long journalOffset, long listedSecond, long allItemsEpoch) {
+public record S3Position(
+    Link node,
+    long journalOffset,
+    long listedSecond,
+    long allItemsEpoch,
+    long objectStreamId,
+    long journalStreamId,
+    @Nullable ObjectVersion newestVersion) {
   private static final byte FORMAT_VERSION = 1;
-  private static final int BYTES = 1 + 5 * Long.BYTES;
+  private static final int FIXED_BYTES = 1 + 7 * Long.BYTES;
 
-  static S3Position createPosition(Link node, Progress progress) {
+  static S3Position createPosition(BucketNames names, Link node, Progress progress) {
     return new S3Position(
         node,
         progress.journalOffset(),
         progress.listing().listedSecond(),
-        progress.listing().allItemsEpoch());
+        progress.listing().allItemsEpoch(),
+        names.objectStreamId(),
+        names.journalStreamId(),
+        progress.newestVersion());
   }
 
   static S3Position createTail(long journalOffset) {
-    return new S3Position(new Link(-1, 0), journalOffset, 0, 0);
+    return new S3Position(new Link(-1, 0), journalOffset, 0, 0, 0, 0, null);
   }
 
   public static S3Position fromMarker(Marker marker) {
@@ -40,26 +59,47 @@ public record S3Position(Link node, long journalOffset, long listedSecond, long 
 
   static S3Position decodePosition(Position position) {
     ByteBuffer input = ByteBuffer.wrap(position.bytes());
-    if (input.remaining() != BYTES || input.get() != FORMAT_VERSION) {
+    if (input.remaining() < FIXED_BYTES || input.get() != FORMAT_VERSION) {
       throw new IllegalArgumentException(position + " is not an S3 position of this release");
     }
     return new S3Position(
         new Link(input.getLong(), input.getLong()),
         input.getLong(),
         input.getLong(),
-        input.getLong());
+        input.getLong(),
+        input.getLong(),
+        input.getLong(),
+        decodeNewestVersion(position));
+  }
+
+  private static @Nullable ObjectVersion decodeNewestVersion(Position position) {
+    byte[] bytes = position.bytes();
+    try {
+      return bytes.length == FIXED_BYTES
+          ? null
+          : MarkerNode.decodeVersion(
+              new ByteReader(bytes, FIXED_BYTES, bytes.length - FIXED_BYTES));
+    } catch (CorruptDataException e) {
+      throw new IllegalArgumentException(position + " is not an S3 position of this release", e);
+    }
   }
 
   Marker toMarker(long epoch) {
-    ByteBuffer output =
-        ByteBuffer.allocate(BYTES)
-            .put(FORMAT_VERSION)
-            .putLong(node.offset())
-            .putLong(node.hash())
-            .putLong(journalOffset)
-            .putLong(listedSecond)
-            .putLong(allItemsEpoch);
-    return new Marker(epoch, List.of(new Position(output.array())));
+    ByteWriter output =
+        new ByteWriter()
+            .writeByte(FORMAT_VERSION)
+            .writeLong(node.offset())
+            .writeLong(node.hash())
+            .writeLong(journalOffset)
+            .writeLong(listedSecond)
+            .writeLong(allItemsEpoch)
+            .writeLong(objectStreamId)
+            .writeLong(journalStreamId);
+    if (newestVersion != null) {
+      MarkerNode.encodeVersion(newestVersion, output);
+    }
+    return new Marker(
+        epoch, List.of(new Position(Arrays.copyOf(output.getArray(), output.getSize()))));
   }
 
   boolean isTail() {
@@ -67,19 +107,18 @@ public record S3Position(Link node, long journalOffset, long listedSecond, long 
   }
 
   /**
-   * Returns whether this position alone proves that its cut has {@code dependency}. The cut may
-   * also have a recent version for which it returns false.
+   * A position names no versions. That a version is older than {@code listedSecond} proves nothing,
+   * because it can be false or lost.
    */
-  public boolean provesDependency(BucketNames names, ExternalDependency dependency) {
-    return switch (dependency) {
-      case PositionDependency position ->
-          position.streamId() == names.journalStreamId() && position.position() <= journalOffset;
-      case ItemDependency item ->
-          item.streamId() == names.objectStreamId()
-              && VersionReference.parseItemId(item.itemId())
-                  .map(VersionReference::modifiedSecond)
-                  .filter(second -> second > 0 && second < listedSecond)
-                  .isPresent();
-    };
+  Presence findDependency(ExternalDependency dependency) {
+    if (dependency.streamId() == objectStreamId) {
+      return dependency instanceof ItemDependency ? Presence.UNKNOWN : Presence.ABSENT;
+    }
+    if (dependency.streamId() != journalStreamId) {
+      return Presence.FOREIGN;
+    }
+    return dependency instanceof PositionDependency position && position.position() <= journalOffset
+        ? Presence.PRESENT
+        : Presence.ABSENT;
   }
 }

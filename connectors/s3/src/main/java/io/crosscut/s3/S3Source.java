@@ -1,10 +1,14 @@
 package io.crosscut.s3;
 
 import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.CutClosure.ItemListing;
+import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.external.DependencyCursor;
 import io.crosscut.connector.external.ServerInspection;
+import io.crosscut.connector.external.ServerInspection.Finding;
 import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.ContentInspection;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Source;
@@ -14,7 +18,7 @@ import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.s3.bucket.VersionListing;
-import io.crosscut.s3.cut.Coverage;
+import io.crosscut.s3.cut.CandidateWarmUp;
 import io.crosscut.s3.cut.MarkerBuilder;
 import io.crosscut.s3.cut.SnapshotListing;
 import io.crosscut.s3.cut.SourceConnection;
@@ -44,9 +48,13 @@ import org.jspecify.annotations.Nullable;
  * A versioned bucket as one stream. A marker is a prefix of the clients' journal plus a set of
  * versions, and a node of the marker topic records both. See journal/s3-markers.md.
  */
-final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection {
+final class S3Source
+    implements Source, ContentInspection, CutClosure, BlobAccess, ServerInspection {
   private static final Duration CLOCK_POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration CLOCK_TICK_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The writer's proposals read the journal's end, and a request for the tail would delay them. */
+  private static final Duration MAX_WRITER_TAIL_AGE = Duration.ofSeconds(1);
 
   /** A typical size, to convert {@code maxBytes} to a number of nodes. */
   private static final int NODE_BYTES = 16 << 10;
@@ -56,6 +64,9 @@ final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection
   private @Nullable SourceConnection connection;
   private @Nullable BlobStore blobs;
   private @Nullable MarkerBuilder builder;
+  private @Nullable CandidateWarmUp warmUp;
+
+  private @Nullable SnapshotListing snapshotListing;
 
   /** Continues the newest snapshot, once a marker of its generation is requested. */
   private @Nullable MarkerBuilder snapshotBuilder;
@@ -78,14 +89,21 @@ final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection
   }
 
   @Override
+  public boolean isEmpty() throws IOException {
+    return VersionListing.findFirstVersion(getConnection().bucket(), "").isEmpty();
+  }
+
+  @Override
   public boolean needsSnapshot() {
     return true;
   }
 
   /**
    * Reads the journal's end, and then waits for the next second of the server's clock. The snapshot
-   * has the versions before that second. So it has every version journaled before that end, and
-   * none that is written after this call, whose dependencies the first cut could lack.
+   * has the versions before that second, and so every version journaled before that end. It can
+   * also have an upload that completes later, if the server dates it by its start. That upload's
+   * intent is in the journal before the snapshot lists it, so the first marker must follow the last
+   * page.
    */
   @Override
   public SourceSnapshot openSnapshot() throws IOException {
@@ -95,7 +113,8 @@ final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection
     long endSecond = awaitNextSecond(source);
     long generation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     Listing listing = new Listing(endSecond - config.getMaxUploadS(), 0, 0);
-    Progress progress = new Progress(generation, journalId, journalOffset, endSecond, listing);
+    Progress progress =
+        new Progress(generation, journalId, journalOffset, endSecond, listing, null);
     Link root =
         source
             .markers()
@@ -107,10 +126,11 @@ final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection
         new BucketSnapshot(
             source.bucket(),
             objects,
-            S3Position.createPosition(root, progress).toMarker(0),
+            S3Position.createPosition(names, root, progress).toMarker(0),
             generation);
     closeBuilder();
-    snapshotBuilder = new MarkerBuilder(source, root, progress, new Coverage(index, objects));
+    snapshotBuilder = new MarkerBuilder(source, root, progress, index);
+    snapshotListing = objects;
     getBlobs().setSnapshot(snapshot);
     return snapshot;
   }
@@ -165,9 +185,24 @@ final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection
     return new ItemListing(createMarker(current, proposed.epoch()), isComplete);
   }
 
+  /** Ends the listing of the bucket. */
+  @Override
+  public void releaseWriterState() {
+    closeBuilder();
+    snapshotBuilder = null;
+  }
+
   @Override
   public Marker readTail() throws IOException {
-    return S3Position.createTail(getConnection().journal().readEndOffset()).toMarker(0);
+    if (builder == null) {
+      // An agent that cannot reach the bucket must not replace the writer.
+      var _ = getConnection().bucket().readStatus();
+      if (warmUp == null) {
+        warmUp = new CandidateWarmUp(getConnection());
+      }
+    }
+    Duration maxAge = builder == null ? Duration.ZERO : MAX_WRITER_TAIL_AGE;
+    return S3Position.createTail(getConnection().journal().readRecentEndOffset(maxAge)).toMarker(0);
   }
 
   @Override
@@ -178,8 +213,8 @@ final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection
   }
 
   /**
-   * The topics hold no application data, so their loss is a {@link SourceTrimmedException}. Only
-   * the listing detects that the bucket has diverged.
+   * The topics hold no application data, so their loss is a {@link SourceTrimmedException}. The
+   * bucket is checked first, because the reseed that follows would accept its loss without a flag.
    */
   @Override
   public void verifyMarker(Marker marker) throws IOException {
@@ -190,6 +225,9 @@ final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection
             "topic '" + names.getJournalTopic() + "' has lost records");
       }
       return;
+    }
+    if (position.newestVersion() != null) {
+      getConnection().bucket().verifyVersion(position.newestVersion());
     }
     MarkerNode node = getConnection().markers().readNode(position.node());
     if (builder != null && builder.getProgress().generation() == node.progress().generation()) {
@@ -230,12 +268,15 @@ final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection
   @Override
   public void close() {
     closeBuilder();
+    if (warmUp != null) {
+      warmUp.close();
+    }
     if (connection != null) {
       connection.close();
     }
   }
 
-  private SourceConnection getConnection() throws IOException {
+  SourceConnection getConnection() throws IOException {
     if (connection == null) {
       connection = SourceConnection.openConnection(config);
     }
@@ -255,13 +296,16 @@ final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection
     }
     closeBuilder();
     if (snapshotBuilder != null && snapshotBuilder.canContinue(node)) {
+      if (snapshotListing != null && !snapshotListing.isFinished()) {
+        throw new IOException("the snapshot of bucket '" + config.bucket() + "' is not read yet");
+      }
       builder = snapshotBuilder;
       snapshotBuilder = null;
     } else {
       Progress progress = getConnection().markers().readNode(node).progress();
       VersionIndex index =
           new VersionIndex(progress.listing().listedSecond(), progress.maxSecond());
-      builder = new MarkerBuilder(getConnection(), node, progress, new Coverage(index, null));
+      builder = new MarkerBuilder(getConnection(), node, progress, index);
     }
     return builder;
   }
@@ -273,8 +317,9 @@ final class S3Source implements Source, CutClosure, BlobAccess, ServerInspection
     }
   }
 
-  private static Marker createMarker(MarkerBuilder builder, long epoch) {
-    return S3Position.createPosition(builder.getTip(), builder.getProgress()).toMarker(epoch);
+  private Marker createMarker(MarkerBuilder builder, long epoch) {
+    return S3Position.createPosition(names, builder.getTip(), builder.getProgress())
+        .toMarker(epoch);
   }
 
   private Link getNode(@Nullable Marker marker) throws SourceTrimmedException {

@@ -3,13 +3,14 @@ package io.crosscut.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.connector.external.WaitSupport.MarkerContent;
+import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.InvalidKeyException;
-import io.crosscut.s3client.BucketNames;
 import java.io.File;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -43,18 +44,16 @@ class S3ConnectorTest {
   }
 
   @Test
-  void positionProvesOnlyItsJournalPrefixAndListedVersions() {
-    S3Position position = S3Position.fromMarker(Node.MARKER);
-    BucketNames names = new BucketNames("receipts");
+  void positionProvesOnlyItsJournalPrefix() {
+    MarkerContent content = new S3Connector().decodeContent(Node.MARKER);
 
-    assertThat(List.of(5L, 6L))
-        .map(offset -> new PositionDependency(names.journalStreamId(), 0, offset))
-        .map(dependency -> position.provesDependency(names, dependency))
-        .containsExactly(true, false);
-    assertThat(List.of("v 15 key", "v 16 key", "v 0 key"))
-        .map(itemId -> new ItemDependency(names.objectStreamId(), itemId))
-        .map(dependency -> position.provesDependency(names, dependency))
-        .containsExactly(true, false, false);
+    assertThat(content.findDependency(new PositionDependency(12, 0, 5)))
+        .isEqualTo(Presence.PRESENT);
+    assertThat(content.findDependency(new PositionDependency(12, 0, 6))).isEqualTo(Presence.ABSENT);
+    assertThat(content.findDependency(new PositionDependency(13, 0, 5)))
+        .isEqualTo(Presence.FOREIGN);
+    assertThat(content.findDependency(new ItemDependency(11, "v 15 key")))
+        .isEqualTo(Presence.UNKNOWN);
   }
 
   @ParameterizedTest
@@ -76,7 +75,7 @@ class S3ConnectorTest {
             List.of(
                 new Position(
                     HexFormat.of()
-                        .parseHex("01%016x%016x%016x%016x%016x".formatted(3, 4, 5, 16, 7)))));
+                        .parseHex(("01" + "%016x".repeat(7)).formatted(3, 4, 5, 16, 7, 11, 12)))));
 
     static S3Config createConfig(String endpoint) {
       return new S3Config(
@@ -100,6 +99,8 @@ class S3ConnectorTest {
       S3Config config = createConfig("https://s1:9000");
       config.validateKeys();
       new S3Source(config).close();
+      var _ =
+          new S3Connector().decodeContent(MARKER).findDependency(new PositionDependency(12, 0, 5));
       return new S3Connector().describePosition(MARKER.positions().getFirst());
     }
   }

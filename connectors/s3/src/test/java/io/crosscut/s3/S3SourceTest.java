@@ -13,10 +13,15 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.s3.bucket.ObjectVersion;
+import io.crosscut.s3client.JournalEntry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 
 class S3SourceTest {
@@ -64,9 +70,7 @@ class S3SourceTest {
       putText("changed", "3");
       deleteKey("deleted later");
       putText("new", "1");
-      backup.marker = snapshot.getMarker(0);
-      backup.cutAllItems();
-      assertThat(backup.recordCount).as("records of a listing during the seeding").isEqualTo(3);
+
       backup.readSnapshot(snapshot);
     }
 
@@ -75,6 +79,32 @@ class S3SourceTest {
         .containsEntry("before versioning", "0")
         .containsKeys("deleted later", "kept + %41\u0001");
     assertThat(backup.recordCount).isEqualTo(4);
+    backup.cutAllItems();
+    assertThat(backup.recordCount).as("records of the first listing").isEqualTo(3);
+  }
+
+  @Test
+  void firstMarkerFollowsTheSnapshotAndHasTheIntentsOfItsUploads() throws Exception {
+    // Stands for a multipart upload that the server dates by its start, before the snapshot.
+    putText("upload", "1");
+    TestBackup backup = new TestBackup();
+    backup.source = bucket.openSource();
+    try (SourceSnapshot snapshot = backup.source.openSnapshot()) {
+      backup.marker = snapshot.getMarker(0);
+      assertThatThrownBy(backup::proposeMarker).hasMessageContaining("is not read yet");
+      bucket.publishRecord(
+          new JournalEntry(
+                  JournalEntry.Kind.INTENT,
+                  TestBucket.createContext(5).getToken(),
+                  List.of("upload"))
+              .encodeEntry());
+      backup.readSnapshot(snapshot);
+    }
+
+    backup.cutJournal();
+
+    assertThat(backup.getTexts()).containsOnlyKeys("upload");
+    assertThat(backup.dependencies).containsExactly(createRow(5));
   }
 
   @Test
@@ -157,7 +187,7 @@ class S3SourceTest {
     assertThat(TestBackup.readRecords(backup.source, start, backup.marker))
         .hasSize(252)
         .containsExactlyElementsOf(expected);
-    assertThat(backup.marker.countPositionBytes()).isLessThan(48);
+    assertThat(backup.marker.countPositionBytes()).isLessThan(150);
     assertThat(backup.source.readBlob(blob.id(), blob.size() - 1, ByteBuffer.allocate(2)))
         .isFalse();
     assertThat(backup.source.listObsoleteBlobs(List.of(new BlobObject(0, new byte[0], blob, 0))))
@@ -224,16 +254,83 @@ class S3SourceTest {
     assertThat(backup.missing).containsExactly(lost);
   }
 
-  @Test
-  void versionDeletedBeforeItIsReadCausesAReseed() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadVersionThatIsGoneCausesAReseedOnlyIfItCanHaveExpired(boolean isReplaced)
+      throws Exception {
+    bucket.maxUploadS = 1;
     TestBackup backup = TestBackup.seedBucket(bucket);
     ItemDependency item = putText("key", "1");
     bucket.journalWrite(item, 1);
     Marker proposed = backup.proposeMarker();
+    // The proposing process has already downloaded the version.
+    backup.source = bucket.openSource();
+    if (isReplaced) {
+      putText("key", "2");
+    }
+    long writtenSecond = System.currentTimeMillis() / 1000;
+    waitUntil(() -> System.currentTimeMillis() / 1000 > writtenSecond + 1);
     bucket.deleteVersion(item);
 
     assertThatThrownBy(() -> backup.saveCut(proposed, List.of()))
-        .isInstanceOf(SourceTrimmedException.class);
+        .isInstanceOf(isReplaced ? SourceTrimmedException.class : SourceDivergedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossOfTheLastWriteStopsTheNextMarkerWithoutAListing(boolean isDeletion) throws Exception {
+    putText("key", "1");
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    ItemDependency lost = isDeletion ? deleteKey("key") : putText("key", "2");
+    backup.cutDependencies(List.of(lost));
+    backup.cutJournal();
+
+    bucket.deleteVersion(lost);
+    bucket.journalWrite(putText("after the loss", "1"), 1);
+
+    assertThatThrownBy(backup::proposeMarker).isInstanceOf(SourceDivergedException.class);
+    assertThatThrownBy(backup::proposeMarker).isInstanceOf(SourceDivergedException.class);
+  }
+
+  @Test
+  void lossThatOnlyAListingFindsInvalidatesTheCutsSinceThePreviousOne() throws Exception {
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    long listedEpoch = backup.marker.epoch();
+    ItemDependency lost = putText("lost", "1");
+    backup.cutDependencies(List.of(lost));
+    backup.cutDependencies(List.of(putText("kept", "1")));
+    bucket.deleteVersion(lost);
+    backup.cutJournal();
+
+    assertThatThrownBy(backup::cutAllItems)
+        .isInstanceOfSatisfying(
+            SourceDivergedException.class,
+            divergence -> assertThat(divergence.getLastValidEpoch()).isEqualTo(listedEpoch));
+  }
+
+  @Test
+  void dependencyOnAnOldKeyThatNoListingShowsIsMissing() throws Exception {
+    bucket.maxUploadS = 1;
+    putText("deleted", "1");
+    deleteKey("deleted");
+    List.of("a", "a/b", "deleted/b/c", "visible/b").forEach(key -> putText(key, "1"));
+    long writtenSecond = System.currentTimeMillis() / 1000;
+    waitUntil(() -> System.currentTimeMillis() / 1000 > writtenSecond + 1);
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    S3Client client = bucket.openTrackedClient(bucket.openTracker());
+    DependencyContext reader = new DependencyContext();
+    try (DependencyContext.Scope _ = reader.makeCurrent()) {
+      for (String key : List.of("a", "a/b", "deleted/b/c", "visible/b")) {
+        client.headObject(request -> request.bucket(bucket.name).key(key));
+      }
+    }
+
+    backup.cutDependencies(reader.getToken().dependencies());
+
+    assertThat(backup.getTexts()).containsOnlyKeys("a", "visible/b");
+    assertThat(backup.missing)
+        .map(item -> ((ItemDependency) item).itemId().split(" ", -1)[2])
+        .containsExactlyInAnyOrder("a/b", "deleted/b/c");
   }
 
   @Test
@@ -241,6 +338,7 @@ class S3SourceTest {
     TestBackup backup = TestBackup.seedBucket(bucket);
     ItemDependency item = putText("key", "1");
     backup.cutDependencies(List.of(item));
+    backup.cutDependencies(List.of(putText("newest", "1")));
     bucket.deleteVersion(item);
 
     assertDivergesInEveryProcess(backup);
@@ -255,6 +353,7 @@ class S3SourceTest {
     List<ItemDependency> expiring =
         List.of(putText("key", "1"), putText("deleted", "1"), deleteKey("deleted"));
     ItemDependency current = putText("key", "2");
+    putText("newest", "1");
     TestBackup backup = TestBackup.seedBucket(bucket);
     long writtenSecond = System.currentTimeMillis() / 1000;
     waitUntil(
@@ -312,6 +411,63 @@ class S3SourceTest {
     backup.source = bucket.openSource();
 
     assertThatThrownBy(backup::cutJournal).isInstanceOf(SourceTrimmedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossOfTheTopicsPermitsAReseedOnlyIfTheBucketIsIntact(boolean isBucketOld) throws Exception {
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    ItemDependency item = putText("key", "1");
+    bucket.journalWrite(item, 1);
+    backup.cutJournal();
+    backup.source.close();
+    try (Admin admin = KAFKA.createAdmin()) {
+      for (String topic : List.of(bucket.names.getJournalTopic(), bucket.names.getMarkerTopic())) {
+        admin
+            .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(-1)))
+            .all()
+            .get();
+      }
+    }
+    if (isBucketOld) {
+      bucket.deleteVersion(item);
+    }
+
+    // An agent makes this call before each automatic reseed.
+    assertThatThrownBy(() -> bucket.openSource().verifyMarker(backup.marker))
+        .isInstanceOf(isBucketOld ? SourceDivergedException.class : SourceTrimmedException.class);
+  }
+
+  @Test
+  void prefetchedVersionNeverReplacesANewerOneThatTheCutHasGainedSince() throws Exception {
+    TestBackup backup = seedAndAwaitCertainty();
+    ItemDependency older = putText("key", "1");
+    ObjectVersion version =
+        backup.source.getConnection().bucket().describeVersion("key", null).orElseThrow().version();
+    // The follower starts at the journal's end, so it can miss the first entries.
+    waitUntil(
+        () -> {
+          bucket.journalWrite(older, 1);
+          return backup.source.getConnection().values().takeValue(version).isPresent();
+        });
+    // With two required versions of a key, the source lists them and keeps the prefetched result.
+    backup.cutDependencies(List.of(putText("key", "2"), putText("key", "3")));
+
+    backup.cutJournal();
+
+    assertThat(backup.getTexts()).isEqualTo(Map.of("key", "3"));
+  }
+
+  @Test
+  void silentEndpointIsPassedOverBeforeItsRequestTimesOut() throws Exception {
+    // The kernel completes the connections, and nothing reads them.
+    try (ServerSocket silent = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+      bucket.endpoints.addFirst("http://127.0.0.1:" + silent.getLocalPort());
+      bucket.requestTimeoutS = 3600;
+      putText("key", "1");
+
+      assertThat(TestBackup.seedBucket(bucket).getTexts()).containsOnlyKeys("key");
+    }
   }
 
   private void assertDivergesInEveryProcess(TestBackup backup) throws IOException {

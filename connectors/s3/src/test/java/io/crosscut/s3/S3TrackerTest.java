@@ -30,6 +30,7 @@ import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectAttributes;
@@ -264,6 +265,49 @@ class S3TrackerTest {
     backup.cutDependencies(reader.getToken().dependencies());
 
     assertThat(backup.recordCount).isEqualTo(70);
+  }
+
+  @Test
+  void copyThatRacesWithAnOverwriteOfItsSourceIsInNoCutWithoutWhatItCopied() throws Exception {
+    String sourceKey = key + ".source";
+    ExecutionInterceptor race =
+        new ExecutionInterceptor() {
+          @Override
+          public void beforeTransmission(Context.BeforeTransmission call, ExecutionAttributes all) {
+            if (call.request() instanceof CopyObjectRequest) {
+              bucket.putText(bucket.plainClient, sourceKey, "overwritten");
+            }
+          }
+
+          @Override
+          public void afterUnmarshalling(Context.AfterUnmarshalling call, ExecutionAttributes all) {
+            killAtWrite(true, call);
+          }
+        };
+    S3Client victim = bucket.openTrackedClient(tracker, race);
+    assertThatThrownBy(
+            () -> runInContext(new DependencyContext(), () -> copyObject(victim, sourceKey, key)))
+        .isInstanceOf(SimulatedKill.class);
+    DependencyContext reader = new DependencyContext();
+    runInContext(reader, this::readKey);
+
+    backup.cutDependencies(reader.getToken().dependencies());
+
+    // A new process, or the first seconds after a seeding, can add the newer source as well.
+    assertThat(backup.getTexts()).containsEntry(key, "new");
+    assertThat(backup.getTexts().get(sourceKey)).isIn("new", "overwritten");
+  }
+
+  @Test
+  void copyOfADeletedKeyFailsAndDependsOnTheDeletion() throws Exception {
+    bucket.deleteKey(bucket.plainClient, key);
+    DependencyContext context = new DependencyContext();
+
+    assertThatThrownBy(() -> runInContext(context, () -> copyObject(client, key, key + ".copy")))
+        .isInstanceOf(NoSuchKeyException.class);
+
+    backup.cutDependencies(context.getToken().dependencies());
+    assertThat(backup.getTexts()).doesNotContainKey(key);
   }
 
   @Test

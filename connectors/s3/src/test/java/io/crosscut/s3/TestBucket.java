@@ -52,6 +52,7 @@ final class TestBucket implements AutoCloseable {
   final S3Client plainClient;
 
   final List<String> endpoints = new ArrayList<>();
+  int requestTimeoutS = 20;
   int maxUploadS = 900;
   int listingIntervalS = 3600;
   int listingVersionsPerS = 5000;
@@ -101,7 +102,7 @@ final class TestBucket implements AutoCloseable {
         server.getCertificateFile(),
         journalServers,
         journalPropertiesFile,
-        20,
+        requestTimeoutS,
         listingIntervalS,
         listingVersionsPerS,
         maxUploadS);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.s3.bucket.Bucket;
 import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.bucket.VersionListing;
@@ -51,6 +52,21 @@ class VersionListingTest {
         }
         assertThat(listed).as("with pages of %d", pageSize).isEqualTo(expected);
       }
+    }
+  }
+
+  /** The agent knows no such key's name, and MinIO answers every listing as if it did not exist. */
+  @Test
+  @KnownBug(ids = "KB363", failure = "keys of the cut")
+  void objectOfAPlainClientBelowAnotherObjectIsBackedUp() throws Exception {
+    try (TestBucket bucket = new TestBucket()) {
+      bucket.putText(bucket.plainClient, "a", "1");
+      bucket.putText(bucket.plainClient, "a/b", "2");
+      TestBackup backup = TestBackup.seedBucket(bucket);
+
+      backup.cutAllItems();
+
+      assertThat(backup.getTexts()).as("keys of the cut").containsOnlyKeys("a", "a/b");
     }
   }
 

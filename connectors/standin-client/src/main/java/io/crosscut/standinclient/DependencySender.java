@@ -4,10 +4,7 @@ import io.crosscut.client.CausalContext;
 import io.crosscut.client.WriteProof;
 import io.crosscut.standinclient.wire.DependencyFrame;
 import io.crosscut.standinclient.wire.FrameChannel;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Sends each proof of a process's context once on a connection, and declares the first write after
@@ -15,7 +12,6 @@ import java.util.Set;
  */
 final class DependencySender {
   private final CausalContext context;
-  private Set<WriteProof> sentProofs = Set.of();
   private long sentVersion;
   private long sentDropVersion;
 
@@ -25,7 +21,6 @@ final class DependencySender {
 
   /** Starts a new connection. */
   void clearSentProofs() {
-    sentProofs = Set.of();
     sentVersion = 0;
     sentDropVersion = 0;
   }
@@ -36,16 +31,13 @@ final class DependencySender {
     if (version == sentVersion) {
       return;
     }
-    List<WriteProof> proofs = context.listDependencies();
-    List<WriteProof> changedProofs = new ArrayList<>(proofs);
-    changedProofs.removeAll(sentProofs);
+    List<WriteProof> changedProofs = context.listDependenciesAfter(sentVersion);
     long dropVersion = context.findDropVersion();
     boolean isUntracked = dropVersion > sentDropVersion;
     if (!changedProofs.isEmpty() || isUntracked) {
       channel.sendFrame(DependencyFrame.encodeRequest(changedProofs, isUntracked));
     }
     sentDropVersion = Math.max(sentDropVersion, dropVersion);
-    sentProofs = new HashSet<>(proofs);
     sentVersion = version;
   }
 }

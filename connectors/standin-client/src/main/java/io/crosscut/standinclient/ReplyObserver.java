@@ -13,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 final class ReplyObserver {
   private static final SecureRandom CONNECTION_IDS = new SecureRandom();
 
-  private final long connectionId = CONNECTION_IDS.nextLong();
+  private final long connectionId = CONNECTION_IDS.nextLong(1, Long.MAX_VALUE);
   private final StreamChecksum checksum = new StreamChecksum();
 
   /** Null until the first {@link ProofFrame}. */
   private @Nullable WriteProof proof;
+
+  long getConnectionId() {
+    return connectionId;
+  }
 
   /**
    * Decodes the connection's next frame.

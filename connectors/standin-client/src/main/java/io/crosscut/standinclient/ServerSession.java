@@ -173,7 +173,7 @@ final class ServerSession implements Closeable {
   CompletableFuture<Set<WriteProof>> checkProofs(CausalContext scope, List<WriteProof> proofs) {
     FrameWriter writer =
         Request.startFrame(Operation.OPEN_STREAM, HybridTimestamp.ZERO, ProofFrame.CHECK_STREAM);
-    writer.writeList(proofs, proof -> ProofFrame.writeProof(writer, proof));
+    ProofFrame.writeCheckedProofs(writer, proofs);
     CompletableFuture<Set<WriteProof>> result = new CompletableFuture<>();
     enqueueRequest(
         new PendingRequest<>(
@@ -347,9 +347,10 @@ final class ServerSession implements Closeable {
   private void connectWhilePending() {
     while (continueIfPending()) {
       try (SocketChannel socket = SocketChannel.open()) {
-        connectSocket(socket.socket());
+        ReplyObserver observer = new ReplyObserver();
+        connectSocket(socket.socket(), observer.getConnectionId());
         try (FrameChannel channel = new FrameChannel(loopSelector.selectLoop(), socket)) {
-          serveConnection(channel);
+          serveConnection(channel, observer);
         }
       } catch (StandinException refusedHandshake) {
         failPendingRequests(refusedHandshake);
@@ -360,7 +361,7 @@ final class ServerSession implements Closeable {
   }
 
   /** Resends the unanswered requests, and returns when the connection or the session has ended. */
-  private void serveConnection(FrameChannel channel) throws IOException {
+  private void serveConnection(FrameChannel channel, ReplyObserver observer) throws IOException {
     failWritesBehindDeferredRequests();
     long lastResentSequence;
     synchronized (this) {
@@ -374,7 +375,6 @@ final class ServerSession implements Closeable {
       dependencySender.clearSentProofs();
       sentRequests.listRequests().forEach(sent -> sendRequestFrame(channel, sent.request()));
     }
-    ReplyObserver observer = new ReplyObserver();
     try {
       awaitEnd(
           channel,
@@ -576,19 +576,19 @@ final class ServerSession implements Closeable {
     return sentRequests.getByteCount() > 0 ? OptionalLong.of(replyCount) : OptionalLong.empty();
   }
 
-  private void connectSocket(Socket socket) throws IOException {
+  private void connectSocket(Socket socket, long connectionId) throws IOException {
     InetAddress host = resolveAddress();
     try {
       socket.connect(
           new InetSocketAddress(host, address.getPort()), limitTimeout(CONNECT_TIMEOUT_MS));
-      completeHandshake(socket);
+      completeHandshake(socket, connectionId);
     } catch (IOException | RuntimeException e) {
       addressSelector.recordFailure(host);
       throw e;
     }
   }
 
-  private void completeHandshake(Socket socket) throws IOException {
+  private void completeHandshake(Socket socket, long connectionId) throws IOException {
     socket.setSoTimeout(limitTimeout(READ_TIMEOUT_MS));
     ServiceDirectory directory = streams.getDirectory();
     long logPosition =
@@ -598,7 +598,7 @@ final class ServerSession implements Closeable {
                 sessionId,
                 lastSentSequence,
                 sentAfterPosition,
-                /* requestsProofs= */ true)
+                connectionId)
             .performOn(new FrameSocket(socket));
     if (!hasWriteToResend()) {
       sentAfterPosition = logPosition;

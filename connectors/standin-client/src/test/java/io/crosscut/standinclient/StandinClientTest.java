@@ -118,7 +118,9 @@ final class StandinClientTest {
         third = client.getDatabase().delete(0, "c");
       }
       try (FrameSocket connection = acceptConnection()) {
-        assertThat(answerHandshake(connection))
+        Handshake repeated = answerHandshake(connection);
+        assertThat(repeated.connectionId()).isNotIn(0L, handshake.connectionId());
+        assertThat(repeated)
             .isEqualTo(
                 new Handshake(
                     handshake.clusterId(),
@@ -126,7 +128,7 @@ final class StandinClientTest {
                     handshake.sessionId(),
                     4,
                     LOG_POSITION,
-                    /* requestsProofs= */ true));
+                    repeated.connectionId()));
         assertThat(readRequest(connection).sequence()).isEqualTo(3);
         Request request = readRequest(connection);
         assertThat(request.firstPendingSequence()).isEqualTo(3);

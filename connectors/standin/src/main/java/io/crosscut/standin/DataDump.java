@@ -2,6 +2,7 @@ package io.crosscut.standin;
 
 import static java.util.Map.entry;
 
+import io.crosscut.connector.audit.DumpSupport.DumpOptions;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.UsageException;
@@ -18,6 +19,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -37,10 +39,32 @@ public final class DataDump {
    * @throws UsageException before any output if one is in use or unfinished
    */
   public static boolean writeJsonLines(Path dataDirectory, OutputStream output) throws IOException {
+    return writeJsonLines(dataDirectory, DumpOptions.DEFAULT, output);
+  }
+
+  /**
+   * Also throws a {@link UsageException} if no directory has one of the streams of {@code options}.
+   */
+  public static boolean writeJsonLines(Path dataDirectory, DumpOptions options, OutputStream output)
+      throws IOException {
     Disk disk = new SystemDisk();
     SequencedMap<Path, DirectoryLayout> layouts = new LinkedHashMap<>();
     findDirectories(disk, dataDirectory, MAX_SEARCH_DEPTH, layouts);
 
+    for (String stream : options.streams()) {
+      if (!layouts.isEmpty()
+          && layouts.values().stream().noneMatch(layout -> layout.streams().contains(stream))) {
+        throw new UsageException(
+            "%s has no stream '%s'; 'crosscut topology show' lists the streams"
+                .formatted(dataDirectory, stream));
+      }
+    }
+    layouts
+        .values()
+        .removeIf(
+            layout ->
+                !options.streams().isEmpty()
+                    && Collections.disjoint(layout.streams(), options.streams()));
     try (ResourceStack locks = new ResourceStack()) {
       for (Path directory : layouts.keySet()) {
         lockForReading(directory, locks);
@@ -53,7 +77,7 @@ public final class DataDump {
       }
       OutputStream bufferedOutput = new BufferedOutputStream(output, 64 << 10);
       for (Map.Entry<Path, DirectoryLayout> entry : layouts.entrySet()) {
-        dumpDirectory(disk, entry.getKey(), entry.getValue(), bufferedOutput);
+        dumpDirectory(disk, entry.getKey(), entry.getValue(), options, bufferedOutput);
       }
       bufferedOutput.flush();
     }
@@ -89,7 +113,8 @@ public final class DataDump {
   }
 
   private static void dumpDirectory(
-      Disk disk, Path directory, DirectoryLayout layout, OutputStream output) throws IOException {
+      Disk disk, Path directory, DirectoryLayout layout, DumpOptions options, OutputStream output)
+      throws IOException {
     Path temporaryDirectory = Files.createTempDirectory("crosscut-dump-");
     try (StateStore store =
         LinkedStore.openCopy(directory, temporaryDirectory, !layout.isRestored())) {
@@ -97,9 +122,11 @@ public final class DataDump {
           disk, directory, store.readAppliedCheckpoint(), layout.createApplier(store));
       BlobFiles blobs = new BlobFiles(disk, directory);
       for (int index = 0; index < layout.streams().size(); index++) {
-        store.scanStream(
-            index,
-            new DumpLineWriter(layout.service(), layout.streams().get(index), blobs, output));
+        String stream = layout.streams().get(index);
+        if (options.streams().isEmpty() || options.streams().contains(stream)) {
+          store.scanStream(
+              index, new DumpLineWriter(layout.service(), stream, blobs, options, output));
+        }
       }
     } finally {
       disk.deleteRecursively(temporaryDirectory);

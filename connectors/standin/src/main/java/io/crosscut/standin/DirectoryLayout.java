@@ -139,6 +139,12 @@ public record DirectoryLayout(
     }
   }
 
+  static void delete(Disk disk, Path directory) throws IOException {
+    disk.delete(directory.resolve(FILE_NAME + MirroredFile.COPY_SUFFIX));
+    disk.delete(directory.resolve(FILE_NAME));
+    disk.syncDirectory(directory);
+  }
+
   void write(Disk disk, Path directory) throws IOException {
     getFile(disk, directory).writeValue(this);
   }

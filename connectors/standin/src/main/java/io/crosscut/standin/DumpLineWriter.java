@@ -2,21 +2,26 @@ package io.crosscut.standin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.crosscut.connector.audit.DumpSupport.DumpOptions;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.standin.service.ReservedKey;
 import io.crosscut.standin.store.BlobFiles;
 import io.crosscut.standin.store.StoredValue;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one line of a dump for each element of a stream's state. */
-record DumpLineWriter(String service, String stream, BlobFiles blobs, OutputStream output)
+record DumpLineWriter(
+    String service, String stream, BlobFiles blobs, DumpOptions options, OutputStream output)
     implements MutationVisitor {
   /** {@code kind} is value, message, start_offset, group_offset, prepare or decision. */
   record Line(
@@ -43,10 +48,8 @@ record DumpLineWriter(String service, String stream, BlobFiles blobs, OutputStre
     }
   }
 
-  /** Reads the blob, so that the line describes the stored bytes and not only their reference. */
   @Override
   public void putBlob(ByteBuffer key, BlobReference blob) throws IOException {
-    blobs.copyBlob(blob, OutputStream.nullOutputStream());
     writeLine("value", UTF_8.decode(key).toString(), null, new StoredValue.Blob(blob));
   }
 
@@ -68,7 +71,16 @@ record DumpLineWriter(String service, String stream, BlobFiles blobs, OutputStre
   private void writeLine(
       String kind, @Nullable String key, @Nullable Long offset, StoredValue value)
       throws IOException {
-    output.write(
+    boolean hasContent = kind.equals("value") || kind.equals("message");
+    if (!options.keyPrefix().isEmpty()
+        && !(hasContent && key != null && key.startsWith(options.keyPrefix()))) {
+      return;
+    }
+    // Reads a blob first, so that the line describes the stored bytes and not only their reference.
+    if (value instanceof StoredValue.Blob(BlobReference blob)) {
+      blobs.copyBlob(blob, OutputStream.nullOutputStream());
+    }
+    byte[] line =
         Json.MAPPER.writeValueAsBytes(
             new Line(
                 service,
@@ -77,7 +89,33 @@ record DumpLineWriter(String service, String stream, BlobFiles blobs, OutputStre
                 key,
                 offset,
                 value.getSize(),
-                HexFormat.of().formatHex(value.computeSha256()))));
+                HexFormat.of().formatHex(value.computeSha256())));
+    if (hasContent && options.includesValues()) {
+      // An object can exceed the heap, so its field is streamed in place of the closing brace.
+      output.write(line, 0, line.length - 1);
+      output.write(",\"value\":\"".getBytes(UTF_8));
+      writeBase64(value);
+      output.write("\"}".getBytes(UTF_8));
+    } else {
+      output.write(line);
+    }
     output.write('\n');
+  }
+
+  private void writeBase64(StoredValue value) throws IOException {
+    OutputStream unclosedOutput =
+        new BufferedOutputStream(output) {
+          @Override
+          public void close() throws IOException {
+            out.write(buf, 0, count);
+          }
+        };
+    try (OutputStream encoder = Base64.getEncoder().wrap(unclosedOutput)) {
+      if (value instanceof StoredValue.Blob(BlobReference blob)) {
+        blobs.copyBlob(blob, encoder);
+      } else {
+        var _ = Channels.newChannel(encoder).write(value.getContent().duplicate());
+      }
+    }
   }
 }

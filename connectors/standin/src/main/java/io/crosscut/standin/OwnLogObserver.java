@@ -21,18 +21,8 @@ final class OwnLogObserver implements Consumer<CausalContext> {
 
   @Override
   public void accept(CausalContext context) {
-    WriteProof end = evidence.signProof(log.readProof());
     // A clone with this process's memory would repeat a stored connection id.
-    long connectionId = CONNECTION_IDS.nextLong();
-    context.observeReply(
-        log.readClock(),
-        new WriteProof(
-            end.source(),
-            end.position(),
-            end.fingerprint(),
-            end.epoch(),
-            end.savedEpoch(),
-            end.mac(),
-            connectionId));
+    WriteProof end = evidence.signProof(log.readProof(), CONNECTION_IDS.nextLong());
+    context.observeReply(log.readClock(), end);
   }
 }

@@ -3,8 +3,9 @@ package io.crosscut.standin;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.config.ClusterView;
-import io.crosscut.connector.restore.RestoreTarget;
+import io.crosscut.connector.restore.HostRestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
+import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ResourceStack;
@@ -16,18 +17,23 @@ import io.crosscut.standin.service.InDoubtResolver;
 import io.crosscut.standin.store.RestoredStore;
 import io.crosscut.standin.store.StateStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Restores each source into a stand-in's data directory that has the source's name. */
-public final class StandinRestoreTarget implements RestoreTarget {
+public final class StandinRestoreTarget implements HostRestoreTarget {
   /** A name with a dot cannot be that of a source. */
   private static final String DELETED_SUFFIX = ".deleted";
 
@@ -54,11 +60,12 @@ public final class StandinRestoreTarget implements RestoreTarget {
   }
 
   @Override
-  public List<String> listSourceNames() throws IOException {
+  public synchronized List<String> listSourceNames() throws IOException {
     List<String> names = new ArrayList<>();
     for (String name : disk.listNames(rootDirectory)) {
       Path path = rootDirectory.resolve(name);
-      if (openDirectories.containsKey(name) || (Files.isDirectory(path) && hasLayoutFile(path))) {
+      if (openDirectories.containsKey(name)
+          || (!name.endsWith(DELETED_SUFFIX) && Files.isDirectory(path) && hasLayoutFile(path))) {
         names.add(name);
       }
     }
@@ -95,7 +102,10 @@ public final class StandinRestoreTarget implements RestoreTarget {
       directory.resources.close();
     }
     Path deletedPath = rootDirectory.resolve(sourceName + DELETED_SUFFIX);
-    disk.rename(resolveSource(sourceName), deletedPath);
+    // The thread of another source can be reading this directory in listSourceNames.
+    synchronized (this) {
+      disk.rename(resolveSource(sourceName), deletedPath);
+    }
     disk.syncDirectory(rootDirectory);
     disk.deleteRecursively(deletedPath);
   }
@@ -107,15 +117,62 @@ public final class StandinRestoreTarget implements RestoreTarget {
     return rootDirectory.resolve(sourceName);
   }
 
-  /** A directory is startable once it has an identity. */
   @Override
   public void completeRestore(ClusterView config) throws IOException {
-    // A service that has an identity may have run, and its own transactions are not in doubt.
-    if (!hasAnyIdentity(config)) {
-      resolveTransactions(config);
-      writeEpochKey(config);
+    List<StandinConfig> standins = config.listSources(StandinConfig.class);
+    completeStandins(
+        config,
+        standins,
+        InDoubtResolver.listDecisions(listShards(standins)),
+        EpochKey.generate(new SecureRandom()).enforceFrom(1));
+  }
+
+  /** Returns the id of each transaction that a shard of {@code source} has committed. */
+  @Override
+  public byte[] readDecisions(SourceTopology source) throws IOException {
+    Set<UUID> ids = InDoubtResolver.listDecisions(listShards(source));
+    ByteBuffer content = ByteBuffer.allocate(ids.size() * 2 * Long.BYTES);
+    ids.forEach(
+        id -> content.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits()));
+    return content.array();
+  }
+
+  @Override
+  public void completeSources(ClusterView config, Activation activation) throws IOException {
+    List<StandinConfig> standins = config.listSources(StandinConfig.class);
+    Set<UUID> committedIds = new HashSet<>();
+    for (StandinConfig standin : standins) {
+      ByteBuffer content =
+          ByteBuffer.wrap(requireNonNull(activation.decisionsBySource().get(standin.name())));
+      while (content.hasRemaining()) {
+        committedIds.add(new UUID(content.getLong(), content.getLong()));
+      }
     }
-    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
+    completeStandins(
+        config,
+        standins.stream()
+            .filter(standin -> activation.sourceNames().contains(standin.name()))
+            .toList(),
+        committedIds,
+        activation.epochKey());
+  }
+
+  /** A directory is startable once it has an identity. */
+  private void completeStandins(
+      ClusterView config, List<StandinConfig> standins, Set<UUID> committedIds, EpochKey epochKey)
+      throws IOException {
+    // A service that has an identity may have run, and its own transactions are not in doubt.
+    if (!hasAnyIdentity(standins)) {
+      InDoubtResolver.resolveTransactions(
+          listShards(standins),
+          ServiceDirectories.fromConfig(config).getShardStreams().size(),
+          committedIds);
+      // The tokens of another connector's service have no MAC until its agent has run.
+      if (config.listSources(StandinConfig.class).size() == config.sources().size()) {
+        writeEpochKey(standins, epochKey);
+      }
+    }
+    for (StandinConfig standin : standins) {
       openSource(standin.toSourceTopology()).markComplete();
       new DirectoryLayout(standin.service(), standin.streams(), true, standin.restoreId())
           .write(disk, resolveSource(standin.name()));
@@ -128,19 +185,16 @@ public final class StandinRestoreTarget implements RestoreTarget {
     }
   }
 
-  private void writeEpochKey(ClusterView config) throws IOException {
+  private void writeEpochKey(List<StandinConfig> standins, EpochKey key) throws IOException {
     List<Path> directories = new ArrayList<>();
-    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
+    for (StandinConfig standin : standins) {
       directories.add(resolveSource(standin.name()));
     }
-    // The tokens of another connector's service have no MAC until its agent has run.
-    if (directories.size() == config.sources().size()) {
-      RestoredEpochKey.writeKey(disk, directories);
-    }
+    RestoredEpochKey.writeKey(disk, directories, key);
   }
 
-  private boolean hasAnyIdentity(ClusterView config) throws IOException {
-    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
+  private boolean hasAnyIdentity(List<StandinConfig> standins) throws IOException {
+    for (StandinConfig standin : standins) {
       if (DataDirectory.readIdentity(disk, resolveSource(standin.name())).isPresent()) {
         return true;
       }
@@ -148,18 +202,23 @@ public final class StandinRestoreTarget implements RestoreTarget {
     return false;
   }
 
-  private void resolveTransactions(ClusterView config) throws IOException {
-    Map<String, InDoubtResolver.Shard> shardsByStream = new HashMap<>();
-    for (StandinConfig standin : config.listSources(StandinConfig.class)) {
-      StateStore store = openSource(standin.toSourceTopology()).getStore();
-      for (int index = 0; index < standin.streams().size(); index++) {
-        shardsByStream.put(standin.streams().get(index), new InDoubtResolver.Shard(store, index));
-      }
+  private List<InDoubtResolver.Shard> listShards(List<StandinConfig> standins) throws IOException {
+    List<InDoubtResolver.Shard> shards = new ArrayList<>();
+    for (StandinConfig standin : standins) {
+      shards.addAll(listShards(standin.toSourceTopology()));
     }
-    InDoubtResolver.resolveTransactions(
-        ServiceDirectories.fromConfig(config).getShardStreams().stream()
-            .map(stream -> requireNonNull(shardsByStream.get(stream)))
-            .toList());
+    return shards;
+  }
+
+  private List<InDoubtResolver.Shard> listShards(SourceTopology source) throws IOException {
+    // This also creates the directory of a source to which nothing was applied.
+    StateStore store = openSource(source).getStore();
+    if (!source.service().equals(ServiceType.DATABASE.toString())) {
+      return List.of();
+    }
+    return IntStream.range(0, source.streams().size())
+        .mapToObj(index -> new InDoubtResolver.Shard(store, index))
+        .toList();
   }
 
   @Override

@@ -59,6 +59,7 @@ public final class StandinServer implements Closeable {
   private final ServedStreams streams;
   private final Trimmer trimmer;
   private volatile ClusterConfig config;
+  private volatile ServiceDirectory serviceDirectory;
 
   private StandinServer(
       ClusterConfig config,
@@ -73,7 +74,7 @@ public final class StandinServer implements Closeable {
 
     this.resources = resources;
     StandinConfig standin = config.getSource(name, StandinConfig.class);
-    ServiceDirectory serviceDirectory = ServiceDirectories.fromConfig(config);
+    serviceDirectory = ServiceDirectories.fromConfig(config);
     Path directory = standin.dataDirectory();
     resources.add(DataDirectory.lock(disk, directory, config.getIdentity(standin)));
     ServerSocket serverSocket = resources.add(ServerSocketChannel.open().socket());
@@ -159,6 +160,7 @@ public final class StandinServer implements Closeable {
                 streams.streamIndexes,
                 streams.hashedCountsByStream,
                 () -> this.config.sources().stream().map(SourceConfig::name).toList(),
+                () -> serviceDirectory,
                 service,
                 loop,
                 commitThread,
@@ -237,6 +239,7 @@ public final class StandinServer implements Closeable {
           e);
     }
 
+    serviceDirectory = ServiceDirectories.fromConfig(edited);
     config = edited;
   }
 

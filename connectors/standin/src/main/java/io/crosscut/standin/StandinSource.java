@@ -7,6 +7,7 @@ import io.crosscut.connector.source.Admission;
 import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.CommittedSource;
+import io.crosscut.connector.source.ContentInspection;
 import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.EpochStamping;
@@ -16,6 +17,7 @@ import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MarkerProgressStore;
 import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.RebuildOrigin;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.Sealing;
 import io.crosscut.connector.source.ServiceHeartbeat;
@@ -34,6 +36,7 @@ import io.crosscut.platform.ResourceStack;
 import io.crosscut.standin.backlog.PersistedSnapshot;
 import io.crosscut.standin.backlog.SnapshotPin;
 import io.crosscut.standin.backlog.StateReader;
+import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.log.ControlBlock;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standin.log.EarlierHistoryReader;
@@ -63,7 +66,8 @@ public final class StandinSource
         ServiceHeartbeat,
         BlobAccess,
         UploadListing,
-        LossEvidence {
+        LossEvidence,
+        ContentInspection {
   /** A longer log is not shipped as a first delta, which would delay every cut. */
   private static final long MAX_INITIAL_LOG_BYTES = 16 << 20;
 
@@ -191,6 +195,20 @@ public final class StandinSource
   @Override
   public MarkerProgress readMarkerProgress() throws IOException {
     return getLog().readMarkerProgress();
+  }
+
+  @Override
+  public boolean isEmpty() throws IOException {
+    return !CommitLog.hasData(disk, standin.dataDirectory());
+  }
+
+  @Override
+  public Optional<RebuildOrigin> findRebuildOrigin() throws IOException {
+    // An unfinished rebuild has no identity, and the history of a finished one starts with its
+    // server.
+    return isEmpty()
+        ? Optional.empty()
+        : StandinRebuildTarget.readOrigin(disk, standin.dataDirectory());
   }
 
   @Override

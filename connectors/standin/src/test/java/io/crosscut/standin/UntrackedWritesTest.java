@@ -2,6 +2,8 @@ package io.crosscut.standin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.client.CausalToken;
+import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.EpochKey;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.standin.log.EarlierReleaseLogs;
@@ -74,6 +76,44 @@ final class UntrackedWritesTest {
     writeRowAndReceipt(client);
 
     assertThat(countUntrackedWrites(OBJECTS)).isEqualTo(2);
+  }
+
+  /**
+   * An edited proof replaces an import of the connection that it names, which a snapshot with
+   * memory can have lost. The service must neither log it as checked nor replace it by a valid one.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1"})
+  void writeIsUntrackedAfterAnImportWithAChangedConnectionId(long idOffset, int expectedCount)
+      throws Exception {
+    installKey(List.of(DATABASE, OBJECTS));
+    StandinClient exporter = cluster.createClient();
+    exporter.getDatabase().put(0, "row", new byte[1]).get();
+    CausalToken token = CausalToken.parse(exporter.getCausalContext().exportToken());
+    WriteProof issued = token.proofs().getFirst();
+    WriteProof imported = issued.withConnection(issued.connectionId() + idOffset, issued.mac());
+    StandinClient importer = cluster.createClient();
+    importer
+        .getCausalContext()
+        .importToken(
+            new CausalToken(
+                    token.clusterId(),
+                    1,
+                    token.timestamp(),
+                    /* isComplete= */ true,
+                    List.of(imported))
+                .encode());
+    // The client checks both proofs with one request, and replaces the confirmed ones.
+    StandinClient other = cluster.createClient();
+    other.getDatabase().put(0, "row", new byte[1]).get();
+    WriteProof valid = other.getCausalContext().listProofs().getFirst();
+    importer.getCausalContext().importToken(other.getCausalContext().exportToken());
+    exporter.getDatabase().put(0, "row", new byte[1]).get();
+    TestCluster.waitUntil(() -> !importer.getCausalContext().listProofs().contains(valid));
+
+    importer.getObjectStore().put("receipt", new byte[1]).get();
+
+    assertThat(countUntrackedWrites(OBJECTS)).isEqualTo(expectedCount);
   }
 
   private void installKey(List<String> names) throws Exception {

@@ -27,6 +27,9 @@ final class WriteDependenciesTest {
   private TestCluster cluster;
   private String rowToken;
 
+  /** Names the same write as {@link #rowToken}, with the MAC of another connection. */
+  private String readerToken;
+
   @BeforeEach
   void writeRow() throws Exception {
     cluster = new TestCluster(directory).startServers("db-0", OBJECTS);
@@ -37,6 +40,10 @@ final class WriteDependenciesTest {
     try (StandinClient writer = cluster.createClient()) {
       writer.getDatabase().put(0, "row", new byte[1]).get();
       rowToken = writer.getCausalContext().exportToken();
+    }
+    try (StandinClient reader = cluster.createClient()) {
+      reader.getDatabase().get(0, "row").get();
+      readerToken = reader.getCausalContext().exportToken();
     }
     // The client's check of its proofs then cannot replace the row's.
     cluster.stopServer("db-0");
@@ -51,9 +58,9 @@ final class WriteDependenciesTest {
 
   @Test
   void importedProofIsLoggedOnceForAllClients() throws Exception {
-    for (int index = 0; index < 3; index++) {
+    for (String token : List.of(rowToken, rowToken, readerToken)) {
       StandinClient scope = cluster.createClient().createScope();
-      scope.getCausalContext().importToken(rowToken);
+      scope.getCausalContext().importToken(token);
       scope.getObjectStore().put("receipt", new byte[1]).get();
     }
 

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.agent.closure.ClosedMarkerWriter;
 import io.crosscut.agent.divergence.EvidenceSender;
+import io.crosscut.agent.election.Election;
+import io.crosscut.agent.election.TakeoverElection;
 import io.crosscut.agent.election.WriterElection;
 import io.crosscut.agent.generation.GenerationController;
 import io.crosscut.agent.generation.RunningGeneration;
@@ -24,6 +26,8 @@ import io.crosscut.platform.Message;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.epoch.EpochFeed;
 import io.crosscut.protocol.message.ClosureProtocol;
+import io.crosscut.protocol.message.ClosureProtocol.ClosureDelayed;
+import io.crosscut.protocol.message.ClosureProtocol.WriterBusy;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
@@ -53,7 +57,7 @@ final class ActiveAgent implements EpochFeed.Listener {
   private final boolean startedWithEmptyJournal;
   private final ReplicaGroups groups;
   private final SealController seal;
-  private final WriterElection election;
+  private final Election election;
   private final EpochFeed feed;
   private final MarkerWriter markerWriter;
   private final GenerationController generations;
@@ -76,17 +80,28 @@ final class ActiveAgent implements EpochFeed.Listener {
     }
     seal = new SealController(context, groups);
     EvidenceSender.startSender(context, groups);
-    election = new WriterElection(context, groups, this::advanceState);
+
     feed =
         new EpochFeed(
             context.platform(), context.config(), self, context.journal().getLastEpoch(), this);
     ClosureAdapter closure = context.source().getClosure();
-    markerWriter =
-        closure == null
-            ? new MarkerPlacer(
-                context, feed::checkSourceEpoch, this::pollSource, this::handleFailure)
-            : new ClosedMarkerWriter(
-                context, closure, feed::broadcastMessage, this::pollSource, this::handleFailure);
+    if (closure == null) {
+      election = new WriterElection(context, groups, this::advanceState);
+      markerWriter =
+          new MarkerPlacer(context, feed::checkSourceEpoch, this::pollSource, this::handleFailure);
+    } else {
+      ClosedMarkerWriter closedMarkers =
+          new ClosedMarkerWriter(
+              context,
+              closure,
+              feed::broadcastMessage,
+              this::pollSource,
+              this::advanceState,
+              this::handleFailure);
+      election =
+          new TakeoverElection(context, groups, closedMarkers, this::isSeeding, this::advanceState);
+      markerWriter = closedMarkers;
+    }
     generations =
         new GenerationController(context, groups, election, seal, markerWriter, feed::sendChange);
     context.platform().loop().scheduleRepeatedly(FrameSender.INTERVAL_NANOS, this::runTimers);
@@ -125,7 +140,7 @@ final class ActiveAgent implements EpochFeed.Listener {
                 .orElse(null),
             sealRequestIds,
             election.listRefusedCopies())
-        .withUntrackedWriteCount(context.progress().untrackedWriteCount);
+        .withSourceFindings(context.progress().untrackedWriteCount, election.isSourceEmpty());
   }
 
   @Override
@@ -141,6 +156,10 @@ final class ActiveAgent implements EpochFeed.Listener {
 
   @Override
   public void installKey(EpochKey key, Consumer<Boolean> callback) {
+    // First, so that the standbys can verify each proof that the service signs with it.
+    groups
+        .listConnectedGroups()
+        .forEach(group -> group.getLinks().forEach(link -> link.shareKey(key)));
     access.submitDespiteDivergence(
         () -> context.source().installEpochKey(key), callback, () -> callback.accept(false));
   }
@@ -185,7 +204,12 @@ final class ActiveAgent implements EpochFeed.Listener {
 
   @Override
   public void onClosureMessage(ClosureProtocol message, Consumer<Message> coordinator) {
-    if (markerWriter instanceof ClosedMarkerWriter closedMarkers) {
+    if (message instanceof ClosureDelayed(long delayNanos)
+        && election instanceof TakeoverElection takeover) {
+      takeover.recordClosureDelay(delayNanos);
+    } else if (message instanceof WriterBusy && election instanceof TakeoverElection takeover) {
+      takeover.recordBusyWriter();
+    } else if (markerWriter instanceof ClosedMarkerWriter closedMarkers) {
       closedMarkers.handleMessage(message, coordinator);
     }
   }
@@ -221,7 +245,9 @@ final class ActiveAgent implements EpochFeed.Listener {
    * until they have a marker.
    */
   private boolean requiresPromotedData(Topology topology, SourceHistory source) {
-    if (source.timeline() == 1 || !source.breaks().stream().allMatch(HistoryBreak::isFromCopy)) {
+    if (source.timeline() == 1
+        || (context.source().getClosure() != null && source.generations().size() > 1)
+        || !source.breaks().stream().allMatch(HistoryBreak::isFromCopy)) {
       return false;
     }
     List<SourceHistory> predecessors = topology.listSourcesAt(source.getFirstEpoch() - 1);
@@ -269,6 +295,11 @@ final class ActiveAgent implements EpochFeed.Listener {
     generations.advanceState();
   }
 
+  private boolean isSeeding() {
+    return generations.isStartingGeneration()
+        || generations.findRunningGeneration().map(RunningGeneration::getSeedProgress).isPresent();
+  }
+
   private void pollSource() {
     generations.findRunningGeneration().ifPresent(RunningGeneration::pollSource);
   }
@@ -291,6 +322,9 @@ final class ActiveAgent implements EpochFeed.Listener {
     }
     if (generations.getHistory() == null) {
       return AgentState.NOT_IN_TOPOLOGY;
+    }
+    if (!election.runsGeneration()) {
+      return AgentState.CANDIDATE;
     }
     if (findDamage().isPresent()) {
       return AgentState.SOURCE_DAMAGED;

@@ -48,6 +48,9 @@ public final class Agent {
 
   private static final long SERVICE_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
 
+  /** A spare reopens the lock file this often, because the directory may have been emptied. */
+  private static final long LOCK_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
+
   /** The lock is kept referenced, because collecting it would release it. */
   private record Ownership(Closeable lock, MarkerJournal journal) {}
 
@@ -62,6 +65,7 @@ public final class Agent {
   private final ClusterProgress progress = new ClusterProgress();
   private @Nullable Ownership ownership;
   private @Nullable ActiveAgent active;
+  private @Nullable AgentReport lastReport;
   private volatile boolean mayHoldLock;
   private boolean hasTakenOver;
   private boolean isSpareMissing;
@@ -142,7 +146,7 @@ public final class Agent {
 
   private void awaitOwnership(boolean firstAttempt) {
     access.submit(
-        () -> firstAttempt || isLockFree() ? tryTakeOwnership() : Optional.<Ownership>empty(),
+        () -> firstAttempt || awaitFreeLock() ? tryTakeOwnership() : Optional.<Ownership>empty(),
         acquired -> {
           if (acquired.isPresent()) {
             if (!firstAttempt) {
@@ -164,8 +168,11 @@ public final class Agent {
         () -> {});
   }
 
-  /** Runs on the source thread. A spare polls this, because it costs less than a claim. */
-  private boolean isLockFree() throws IOException {
+  /** Runs on the source thread. A spare repeats this, because it costs less than a claim. */
+  private boolean awaitFreeLock() throws IOException {
+    platform
+        .disk()
+        .awaitUnlock(DataDirectory.getLockFile(self.dataDirectory()), LOCK_TIMEOUT_NANOS);
     try (Closeable lock =
         DataDirectory.tryLock(platform.disk(), self.dataDirectory()).orElse(null)) {
       return lock != null;
@@ -231,6 +238,11 @@ public final class Agent {
             heartbeat.getHeartbeatAgeNanos() > SERVICE_TIMEOUT_NANOS, isSpareMissing);
   }
 
+  /** Returns the last report to the standbys. Call it on the event loop. */
+  public @Nullable AgentReport getLastReport() {
+    return lastReport;
+  }
+
   private AgentReport createOwnReport() {
     long roundTripNanos = groups.getCurrentGroup().findRoundTripNanos();
     Optional<String> failure = access.findFailure();
@@ -256,6 +268,7 @@ public final class Agent {
       active.updateSeal();
     }
     AgentReport report = createReport();
+    lastReport = report;
     for (ReplicaGroup group : groups.listConnectedGroups()) {
       group.broadcastMessage(report);
       group.warmUpConnections();

@@ -247,7 +247,11 @@ public final class FakeCluster {
               sealRequestId,
               recovering,
               Math.min(topology.epoch(), maxStandbyTopologyEpoch),
-              List.of()));
+              List.of(),
+              "",
+              0,
+              0,
+              0));
     }
   }
 }

@@ -9,6 +9,7 @@ import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Message;
+import io.crosscut.protocol.config.AgentNames;
 import io.crosscut.protocol.message.ClosureProtocol;
 import io.crosscut.protocol.message.EpochProtocol.EpochKeyCommitted;
 import io.crosscut.protocol.message.EpochProtocol.EpochKeyStored;
@@ -94,6 +95,7 @@ final class AgentSubscriptions {
   private boolean requestingTopology;
   private boolean isLogVerified;
   private boolean isLeader;
+  private boolean hasClosureMembers;
   private long roleChangedAtNanos;
   private long earlierLeadershipNanos;
 
@@ -104,7 +106,8 @@ final class AgentSubscriptions {
     this.listener = listener;
   }
 
-  Acceptor.Session openSession(String agent, Connection connection) {
+  Acceptor.Session openSession(String agentName, Connection connection) {
+    String agent = AgentNames.getBaseName(agentName);
     Subscription subscription = new Subscription(agent, connection);
     subscriptionsByAgent.computeIfAbsent(agent, _ -> new ArrayList<>()).add(subscription);
     return subscription;
@@ -167,17 +170,19 @@ final class AgentSubscriptions {
     return false;
   }
 
-  /**
-   * Returns the writer of {@code source}, if it has joined the closure of the newest generation.
-   */
-  Optional<ClosureMember> findClosureMember(SourceHistory source) {
+  /** Returns whether an agent of an external source has ever joined. */
+  boolean hasClosureMembers() {
+    return hasClosureMembers;
+  }
+
+  /** Returns the agents of {@code source} that have joined the closure of its newest generation. */
+  List<ClosureMember> listClosureMembers(SourceHistory source) {
     long generation = source.generations().getLast().firstEpoch();
     return subscriptionsByAgent.getOrDefault(source.agent(), List.of()).stream()
-        .filter(
-            subscription -> subscription.isWriter && subscription.findAdmittedSource().isPresent())
+        .filter(subscription -> subscription.findAdmittedSource().isPresent())
         .map(subscription -> subscription.closure)
         .filter(member -> member.hasJoined(generation, state.getLastEpoch()))
-        .findFirst();
+        .toList();
   }
 
   /**
@@ -377,6 +382,7 @@ final class AgentSubscriptions {
         case EpochKeyStored stored -> storedKey = stored;
         case QueryEpoch(long epoch) -> listener.onEpochQuery(epoch, connection);
         case ClosureProtocol closureMessage -> {
+          hasClosureMembers = true;
           closure.acceptMessage(closureMessage);
           pushUpdates();
           listener.onClosureMessage();

@@ -10,9 +10,11 @@ import io.crosscut.protocol.message.ClosureProtocol;
 import io.crosscut.protocol.message.ClosureProtocol.ExtendMarker;
 import io.crosscut.protocol.message.ClosureProtocol.JoinClosure;
 import io.crosscut.protocol.message.ClosureProtocol.MarkerProposal;
+import io.crosscut.protocol.message.ClosureProtocol.ObserveEnds;
 import io.crosscut.protocol.message.ClosureProtocol.ProposeMarker;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,10 +25,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One closure: a fixed-point iteration over the markers of all external sources (rule 26).
  *
+ * <p>Sources with writes that store no token first observe the end of those.
+ *
  * <p>In the first round, each agent proposes the ends of its streams, and reports the dependencies
  * of the writes before them. Each later round passes the reported dependencies to their sources,
  * which raise their markers and report the dependencies of the writes that this adds. The cut is
  * closed after a round that reports none. The leader never compares positions.
+ *
+ * <p>A closure that lacks a source defers the dependencies on it, and its cuts are never saved.
  */
 final class ClosureRounds {
   /** One source, and the agent process that speaks for it. */
@@ -34,19 +40,41 @@ final class ClosureRounds {
     final SourceHistory source;
     final ClosureMember member;
     final JoinClosure join;
+
+    /** The source's newest marker in the log. */
+    final @Nullable ClosedMarker committed;
+
     private final Queue<ExternalDependency> unsentDependencies = new ArrayDeque<>();
 
     /** The dependencies that this source has reported, until the round's last reply. */
     private List<ExternalDependency> unroutedDependencies = List.of();
 
     private @Nullable MarkerProposal proposal;
-    private boolean isAwaited = true;
+    private boolean isAwaited;
     private long unknownDependencyCount;
 
-    Participant(SourceHistory source, ClosureMember member, JoinClosure join) {
+    Participant(
+        SourceHistory source, ClosureMember member, JoinClosure join, ClosedCuts closedCuts) {
+      committed = closedCuts.findLastMarker(source.getName(), join.generation()).orElse(null);
       this.source = source;
       this.member = member;
       this.join = join;
+    }
+
+    /**
+     * Returns the epoch after every marker that the log or an agent has, so none is closed twice.
+     */
+    long getFirstEpoch() {
+      return Math.max(getCommittedEpoch(), join.closedEpoch()) + 1;
+    }
+
+    /** Returns whether the log has lost markers of this source. */
+    boolean isAheadOfLog() {
+      return join.closedEpoch() > getCommittedEpoch();
+    }
+
+    private long getCommittedEpoch() {
+      return committed == null ? join.generation() - 1 : committed.getLastEpoch();
     }
 
     private MarkerProposal getProposal() {
@@ -55,30 +83,69 @@ final class ClosureRounds {
   }
 
   private final long closureId;
-  private final long firstEpoch;
   private final long lastEpoch;
+  private final boolean hasAllSources;
   private final List<Participant> participants;
-  private final Map<Long, Participant> participantsByStreamId = new HashMap<>();
 
   /**
-   * Sends the requests of the first round. The record that opens {@code lastEpoch + 1} is
-   * committed.
+   * Servers that were cloned from one backup share a stream id. Each of them then gets every
+   * dependency on it, so the cut either has that write or is flagged.
    */
+  private final Map<Long, List<Participant>> participantsByStreamId = new HashMap<>();
+
+  private DeferredDependencies deferred;
+  private boolean hasRoutedDeferred;
+  private boolean isObserving = true;
+
+  /** Sends the first requests. The record that opens {@code lastEpoch + 1} is committed. */
   ClosureRounds(
       long closureId,
-      long firstEpoch,
       long lastEpoch,
-      boolean includesAllItems,
-      List<Participant> participants) {
+      List<Participant> participants,
+      boolean hasAllSources,
+      DeferredDependencies deferred) {
     this.closureId = closureId;
-    this.firstEpoch = firstEpoch;
     this.lastEpoch = lastEpoch;
     this.participants = participants;
+    this.hasAllSources = hasAllSources;
+    this.deferred = deferred;
     for (Participant participant : participants) {
+      if (participant.join.observesEnds()) {
+        participant.isAwaited = true;
+        participant.member.sendRequest(new ObserveEnds(participant.join.joinId(), closureId));
+      }
+    }
+    advanceObservation();
+  }
+
+  /** Starts the first round after the last observation. */
+  private void advanceObservation() {
+    for (Participant participant : participants) {
+      participant.isAwaited &= participant.member.findObservedEnds(closureId) == null;
+    }
+    if (participants.stream().anyMatch(participant -> participant.isAwaited)) {
+      return;
+    }
+    isObserving = false;
+    for (Participant participant : participants) {
+      participant.isAwaited = true;
+      ClosedMarker committed = participant.committed;
       participant.member.sendRequest(
           new ProposeMarker(
-              participant.join.joinId(), closureId, firstEpoch, lastEpoch, includesAllItems));
+              participant.join.joinId(),
+              closureId,
+              participant.getFirstEpoch(),
+              lastEpoch,
+              hasAllSources && deferred.needsAllItems(),
+              committed == null ? 0 : committed.getLastEpoch(),
+              committed == null ? 0 : committed.closedBeforeMicros(),
+              participant.member.findObservedEnds(closureId)));
     }
+  }
+
+  boolean isAwaiting(ClosureMember member) {
+    return participants.stream()
+        .anyMatch(participant -> participant.isAwaited && participant.member.equals(member));
   }
 
   List<Participant> getParticipants() {
@@ -89,11 +156,24 @@ final class ClosureRounds {
    * Reads the replies, and starts the next round after the last. Returns whether the cut is closed.
    */
   boolean advanceRounds() {
+    if (isObserving) {
+      advanceObservation();
+      return false;
+    }
     participants.forEach(this::readProposal);
     if (participants.stream().anyMatch(participant -> participant.isAwaited)) {
       return false;
     }
-    participants.forEach(this::routeDependencies);
+    if (!hasRoutedDeferred) {
+      hasRoutedDeferred = true;
+      List<ExternalDependency> earlier = deferred.listDependencies();
+      deferred = deferred.removeDependencies();
+      routeDependencies(participants.getFirst(), earlier);
+    }
+    for (Participant participant : participants) {
+      routeDependencies(participant, participant.unroutedDependencies);
+      participant.unroutedDependencies = List.of();
+    }
     // Sources with only unread writes wait for a round without unsent dependencies, which bounds
     // those.
     List<Participant> next =
@@ -113,26 +193,26 @@ final class ClosureRounds {
   /** Returns the result, once {@link #advanceRounds} has returned true. */
   ClosedCut createCut(long wallMicros) {
     Map<String, ClosedMarker> markersBySource = new TreeMap<>();
+    Map<String, Long> shippedEpochsBySource = new TreeMap<>();
+    if (hasAllSources && deferred.hasUntrackedWrites()) {
+      participants.getFirst().unknownDependencyCount++;
+    }
     for (Participant participant : participants) {
       MarkerProposal proposal = participant.getProposal();
       markersBySource.put(
           participant.source.getName(),
           new ClosedMarker(
               participant.join.generation(),
-              firstEpoch,
+              participant.getFirstEpoch(),
               proposal.marker(),
               wallMicros,
-              proposal.findings().addUntrackedWrites(participant.unknownDependencyCount)));
+              proposal.findings().addUntrackedWrites(participant.unknownDependencyCount),
+              proposal.previousClosedBeforeMicros(),
+              proposal.snapshotMarker()));
+      shippedEpochsBySource.put(participant.source.getName(), proposal.shippedEpoch());
     }
-    return new ClosedCut(lastEpoch, markersBySource);
-  }
-
-  /** Returns the newest cut that all agents know to be saved. */
-  long findSavedEpoch() {
-    return participants.stream()
-        .mapToLong(participant -> participant.getProposal().savedEpoch())
-        .min()
-        .orElseThrow();
+    return new ClosedCut(
+        lastEpoch, markersBySource, shippedEpochsBySource, hasAllSources ? null : deferred);
   }
 
   private void readProposal(Participant participant) {
@@ -142,20 +222,31 @@ final class ClosureRounds {
       participant.proposal = proposal;
       participant.unroutedDependencies =
           DependencyToken.decodeBytes(proposal.dependencies()).dependencies();
-      proposal.streamIds().forEach(id -> participantsByStreamId.putIfAbsent(id, participant));
+      proposal
+          .streamIds()
+          .forEach(
+              id ->
+                  participantsByStreamId
+                      .computeIfAbsent(id, _ -> new ArrayList<>())
+                      .add(participant));
     }
   }
 
-  private void routeDependencies(Participant dependent) {
-    for (ExternalDependency dependency : dependent.unroutedDependencies) {
-      Participant owner = participantsByStreamId.get(dependency.streamId());
-      if (owner == null) {
-        dependent.unknownDependencyCount++;
+  private void routeDependencies(Participant dependent, List<ExternalDependency> dependencies) {
+    List<ExternalDependency> unknown = new ArrayList<>();
+    for (ExternalDependency dependency : dependencies) {
+      List<Participant> owners = participantsByStreamId.get(dependency.streamId());
+      if (owners == null) {
+        unknown.add(dependency);
       } else {
-        owner.unsentDependencies.add(dependency);
+        owners.stream().distinct().forEach(owner -> owner.unsentDependencies.add(dependency));
       }
     }
-    dependent.unroutedDependencies = List.of();
+    if (hasAllSources) {
+      dependent.unknownDependencyCount += unknown.size();
+    } else if (!unknown.isEmpty()) {
+      deferred = deferred.addDependencies(unknown);
+    }
   }
 
   private void requestExtension(Participant participant) {

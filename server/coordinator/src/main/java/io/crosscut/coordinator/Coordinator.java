@@ -1,5 +1,6 @@
 package io.crosscut.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.consensus.GroupConfig;
@@ -10,6 +11,7 @@ import io.crosscut.platform.Connection;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.storage.DataDirectory;
+import io.crosscut.protocol.audit.AuditLog;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
@@ -46,6 +48,7 @@ public final class Coordinator implements Closeable {
   private final StandbyLinks standbys;
   private final GroupMember<CoordinatorState> member;
   private final OperatorSessions operators;
+  private final TopologyAudit audit;
   private MemberStatus status = MemberStatus.INITIAL;
   private CoordinatorState state = CoordinatorState.INITIAL;
   private @Nullable EpochOpener opener;
@@ -64,7 +67,9 @@ public final class Coordinator implements Closeable {
     operators = new OperatorSessions(this::submitChange);
     binding = new BackupBinding(platform.disk(), node.dataDirectory(), config.getTimeline());
     sizeCheck = new TimelineSizeCheck(config);
-    standbys = new StandbyLinks(platform, config, self, agents, binding);
+    AuditLog auditLog = new AuditLog(platform, platform.disk(), node.dataDirectory(), node.name());
+    audit = new TopologyAudit(auditLog);
+    standbys = new StandbyLinks(platform, config, self, agents, binding, auditLog);
     Map<String, Address> peers =
         config.coordinators().stream()
             .filter(peer -> !peer.equals(node))
@@ -102,7 +107,9 @@ public final class Coordinator implements Closeable {
         status.term(),
         state.getLastEpoch(),
         opener == null ? List.of() : opener.getAwaitedStandbys(),
-        binding.findObstacle().or(this::findSizeObstacle).orElse(null));
+        binding.findObstacle().or(this::findSizeObstacle).orElse(null),
+        closer == null ? List.of() : closer.listAwaitedSources(),
+        opener == null ? state.history().getExtraIntervalCount() : opener.getExtraIntervalCount());
   }
 
   private void sendReport() {
@@ -128,9 +135,10 @@ public final class Coordinator implements Closeable {
       case AGENT ->
           Optional.of(
               writers
-                  .openMember(peer, connection)
+                  .openMember(peer.removeAgentSuffix(), connection)
                   .wrapSession(agents.openSession(peer.name(), connection)));
-      case OPERATOR -> Optional.of(operators.openSession(connection));
+      case OPERATOR ->
+          Optional.of(audit.wrapSession(connection, operators.openSession(connection)));
       default -> Optional.empty();
     };
   }
@@ -139,11 +147,12 @@ public final class Coordinator implements Closeable {
     state = newState;
     agents.publishState(state, member.isLogVerified());
     publishTopology();
-    operators.publishTopology(
+    Topology leaderTopology =
         newStatus.isLeader() && state.topology().timeline() == config.getTimeline()
             ? state.topology()
-            : Topology.NONE,
-        state.getLastEpoch());
+            : Topology.NONE;
+    audit.acceptTopology(leaderTopology);
+    operators.publishTopology(leaderTopology, state.getLastEpoch());
     if (!newStatus.equals(status)) {
       changeStatus(newStatus);
     } else if (opener != null) {
@@ -181,12 +190,13 @@ public final class Coordinator implements Closeable {
     if (opener != null) {
       opener.stop();
       opener = null;
+      requireNonNull(closer).stop();
       closer = null;
     }
     if (newStatus.isLeader()) {
       Consumer<byte[]> proposer = command -> member.propose(newStatus.term(), command);
       closer = new CutCloser(platform, agents, proposer);
-      opener = new EpochOpener(platform, config, agents, standbys, proposer);
+      opener = new EpochOpener(platform, config, agents, standbys, closer, proposer);
       opener.start(state, newStatus.electedAfterRestart());
     }
   }

@@ -1,13 +1,21 @@
 package io.crosscut.coordinator;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.crosscut.coordinator.ClosedCuts.ClosedCut;
 import io.crosscut.coordinator.ClosureRounds.Participant;
 import io.crosscut.coordinator.EpochStateMachine.CloseCut;
 import io.crosscut.platform.Platform;
-import io.crosscut.protocol.message.ClosureProtocol.JoinClosure;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.ClosureProtocol.ClosureDelayed;
+import io.crosscut.protocol.message.ClosureProtocol.WriterBusy;
 import io.crosscut.protocol.topology.SourceHistory;
-import java.util.ArrayList;
+import io.crosscut.protocol.topology.Topology;
+import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,119 +24,220 @@ import org.jspecify.annotations.Nullable;
  * The leader's closing of cuts during one term (rules 25 to 27). It runs one closure at a time, for
  * all epochs that have ended since the previous one, and commits the markers. Opening epochs never
  * waits for it. Agents of stand-ins never join, so it does nothing in their clusters.
+ *
+ * <p>While a source is absent, the others still get markers, so that their logs are shipped and
+ * released. Those cuts are not closed, so the topology first lists them as skipped.
  */
 final class CutCloser {
+  private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+  private static final long MIN_REPORTED_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Further ranges are merged. Only those after the newest saved cut have an effect. */
+  private static final int MAX_SKIPPED_RANGE_COUNT = 64;
+
   private final Platform platform;
   private final AgentSubscriptions agents;
   private final Consumer<byte[]> proposer;
+  private final AwaitedSources awaited;
   private @Nullable ClosureRounds rounds;
+  private CoordinatorState state = CoordinatorState.INITIAL;
 
   /** The state from which {@link #rounds} started. */
   private CoordinatorState startState = CoordinatorState.INITIAL;
 
-  /** The last command, until it is committed or its incarnation has ended. */
+  /** The last command, until it is committed or no longer applies. */
   private @Nullable CloseCut proposedCommand;
+
+  /** The skipped cuts that the next closure needs; null if the topology has them. */
+  private @Nullable IntervalSet requiredSkippedCuts;
+
+  private boolean isReporting;
+  private boolean isStopped;
 
   CutCloser(Platform platform, AgentSubscriptions agents, Consumer<byte[]> proposer) {
     this.platform = platform;
     this.agents = agents;
     this.proposer = proposer;
+    awaited = new AwaitedSources(platform.clock());
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  /**
+   * Returns {@code topology}, which is proposed with {@code epoch}, as the next closure needs it.
+   */
+  Topology updateSkippedCuts(Topology topology, long epoch) {
+    return requiredSkippedCuts == null
+        ? topology
+        : topology.replaceSkippedCuts(requiredSkippedCuts, epoch);
+  }
+
+  /** Returns the sources that delay the closures. */
+  List<String> listAwaitedSources() {
+    return state.topology().listCurrentSources().stream()
+        .map(SourceHistory::getName)
+        .filter(source -> awaited.getDelayNanos(source) >= MIN_REPORTED_DELAY_NANOS)
+        .toList();
   }
 
   /**
    * Takes the next step. Call it after each commit and each closure message, while the log is known
    * to have every epoch of its incarnation.
    */
-  void advanceClosure(CoordinatorState state) {
+  void advanceClosure(CoordinatorState committed) {
+    if (!agents.hasClosureMembers()) {
+      return;
+    }
+    state = committed;
+    if (!isReporting) {
+      isReporting = true;
+      reportDelays();
+    }
+    for (SourceHistory source : state.topology().listCurrentSources()) {
+      agents
+          .listClosureMembers(source)
+          .forEach(member -> member.confirmJoin(source.getName(), state.getClosedCuts()));
+    }
+    updateAwaitedSources(null);
     if (proposedCommand != null && proposedCommand.appliesTo(state)) {
       return;
     }
     proposedCommand = null;
-    if (rounds == null || !canContinue(rounds, state)) {
+    if (rounds == null || !canContinue(rounds)) {
       startState = state;
-      rounds = startRounds(state).orElse(null);
+      rounds = startRounds().orElse(null);
     } else if (rounds.advanceRounds()) {
-      ClosedCut cut = rounds.createCut(platform.clock().getWallMicros());
-      proposedCommand =
-          new CloseCut(
-              state.incarnation(),
-              state.getClosedCuts().getLastEpoch(),
-              cut,
-              rounds.findSavedEpoch());
-      rounds = null;
-      proposer.accept(EpochStateMachine.encodeCommand(proposedCommand));
+      proposeCut(rounds.createCut(platform.clock().getWallMicros()));
+    }
+    updateAwaitedSources(rounds);
+  }
+
+  private void proposeCut(ClosedCut cut) {
+    rounds = null;
+    cut.markersBySource().keySet().forEach(awaited::recordMarker);
+    if (cut.deferred() == null) {
+      awaited.resetTimeouts();
+    }
+    proposedCommand =
+        new CloseCut(
+            state.incarnation(), state.getClosedCuts().lastEpoch(), cut, state.topology().epoch());
+    proposer.accept(EpochStateMachine.encodeCommand(proposedCommand));
+  }
+
+  /** {@code current} has read all replies. */
+  private void updateAwaitedSources(@Nullable ClosureRounds current) {
+    for (SourceHistory source : state.topology().listCurrentSources()) {
+      ClosureMember writer = findWriter(source).map(found -> found.member).orElse(null);
+      awaited.updateSource(
+          source.getName(),
+          writer,
+          writer != null && current != null && current.isAwaiting(writer));
     }
   }
 
-  private boolean canContinue(ClosureRounds current, CoordinatorState state) {
+  /** Lets a candidate replace a writer that delays the closure (rule 29). */
+  private void reportDelays() {
+    if (isStopped) {
+      return;
+    }
+    for (SourceHistory source : state.topology().listCurrentSources()) {
+      if (findWriter(source).filter(writer -> writer.member.takeBusyReport()).isPresent()) {
+        agents
+            .listClosureMembers(source)
+            .forEach(member -> member.informCandidate(new WriterBusy()));
+      }
+      long delayNanos = awaited.getDelayNanos(source.getName());
+      if (delayNanos >= MIN_REPORTED_DELAY_NANOS) {
+        agents
+            .listClosureMembers(source)
+            .forEach(member -> member.informCandidate(new ClosureDelayed(delayNanos)));
+      }
+    }
+    platform.loop().schedule(REPORT_INTERVAL_NANOS, this::reportDelays);
+  }
+
+  /**
+   * Returns the proposing agent of the highest term. If the log has lost markers, only the standbys
+   * know which of them another agent has shipped.
+   */
+  private Optional<Participant> findWriter(SourceHistory source) {
+    return agents.listClosureMembers(source).stream()
+        .map(
+            member ->
+                new Participant(
+                    source, member, requireNonNull(member.getJoin()), state.getClosedCuts()))
+        .filter(writer -> writer.join.term() > 0)
+        .filter(writer -> writer.join.hasStandbyVotes() || !writer.isAheadOfLog())
+        .max(
+            Comparator.comparingLong((Participant writer) -> writer.join.term())
+                .thenComparing(writer -> writer.join.hasStandbyVotes()));
+  }
+
+  private List<Participant> listPresentWriters() {
+    return state.topology().listCurrentSources().stream()
+        .filter(source -> !awaited.isAbsent(source.getName()))
+        .flatMap(source -> findWriter(source).stream())
+        .toList();
+  }
+
+  private boolean canContinue(ClosureRounds current) {
     return state.incarnation() == startState.incarnation()
         && state.topology().epoch() == startState.topology().epoch()
         && current.getParticipants().stream()
             .allMatch(
                 participant ->
-                    agents
-                            .findClosureMember(participant.source)
-                            .equals(Optional.of(participant.member))
-                        && participant.join.equals(participant.member.getJoin()));
+                    !awaited.isAbsent(participant.source.getName())
+                        && findWriter(participant.source)
+                            .filter(writer -> writer.member.equals(participant.member))
+                            .filter(writer -> writer.join.equals(participant.join))
+                            .isPresent());
   }
 
-  /**
-   * Returns empty until an epoch has ended, and every source has an agent in its newest generation.
-   */
-  private Optional<ClosureRounds> startRounds(CoordinatorState state) {
+  /** Returns empty until an epoch has ended, and every source has a writer or is absent. */
+  private Optional<ClosureRounds> startRounds() {
+    requiredSkippedCuts = null;
     List<SourceHistory> sources = state.topology().listCurrentSources();
-    List<Participant> members = new ArrayList<>();
-    for (SourceHistory source : sources) {
-      ClosureMember member = agents.findClosureMember(source).orElse(null);
-      JoinClosure join = member == null ? null : member.getJoin();
-      if (member == null || join == null) {
-        return Optional.empty();
-      }
-      members.add(new Participant(source, member, join));
-    }
-    if (members.isEmpty()) {
+    List<Participant> participants = listPresentWriters();
+    long absentCount =
+        sources.stream().filter(source -> awaited.isAbsent(source.getName())).count();
+    if (participants.isEmpty() || participants.size() + absentCount < sources.size()) {
       return Optional.empty();
     }
-    long firstEpoch = selectFirstEpoch(state, members);
-    // A range ends before a generation starts. The earlier epochs are closed without that source,
-    // because the other sources need a marker for each, and no cut of them is saved.
-    long lastEpoch =
-        members.stream()
-                .mapToLong(member -> member.join.generation())
-                .filter(generation -> generation > firstEpoch)
-                .reduce(state.getLastEpoch(), Math::min)
-            - 1;
-    if (lastEpoch < firstEpoch) {
+    LongSummaryStatistics firstEpochs =
+        participants.stream().mapToLong(Participant::getFirstEpoch).summaryStatistics();
+    // A cut is closed only if all its markers come from one closure.
+    long lastSkippedEpoch = absentCount > 0 ? Topology.MAX_EPOCH : firstEpochs.getMax() - 1;
+    IntervalSet skippedCuts =
+        state
+            .topology()
+            .getSkippedCuts()
+            .unite(IntervalSet.ofRange(firstEpochs.getMin(), lastSkippedEpoch))
+            .intersect(IntervalSet.ofRange(0, lastSkippedEpoch))
+            .limitRangeCount(MAX_SKIPPED_RANGE_COUNT);
+    if (!skippedCuts.equals(state.topology().getSkippedCuts())) {
+      requiredSkippedCuts = skippedCuts;
       return Optional.empty();
     }
-    List<Participant> participants =
-        members.stream().filter(member -> member.join.generation() <= firstEpoch).toList();
-    boolean followsSeeding =
-        participants.size() == state.topology().listSourcesAt(firstEpoch).size()
-            && participants.stream().anyMatch(member -> member.join.generation() == firstEpoch);
+    long lastEpoch = state.getLastEpoch() - 1;
+    if (lastEpoch < firstEpochs.getMax()) {
+      return Optional.empty();
+    }
+    DeferredDependencies deferred =
+        requireNonNullElse(state.getClosedCuts().deferred(), DeferredDependencies.NONE);
+    if (participants.stream()
+        .anyMatch(writer -> writer.getFirstEpoch() == writer.join.generation())) {
+      deferred = deferred.requireAllItems();
+    }
+    if (lastSkippedEpoch >= firstEpochs.getMin()
+        && participants.stream().anyMatch(Participant::isAheadOfLog)) {
+      deferred = deferred.recordDroppedDependencies();
+    }
     participants.forEach(
-        participant ->
-            participant.member.pushMarkers(participant.source.getName(), state.getClosedCuts()));
+        writer -> writer.member.pushMarkers(writer.source.getName(), state.getClosedCuts()));
     return Optional.of(
         new ClosureRounds(
-            platform.random().nextLong(), firstEpoch, lastEpoch, followsSeeding, participants));
-  }
-
-  /**
-   * Continues after every marker that the log or an agent has, so that no cut is closed twice. An
-   * agent is ahead of the log only if the log has lost entries; those that are behind it then
-   * reseed.
-   */
-  private static long selectFirstEpoch(CoordinatorState state, List<Participant> members) {
-    long closedEpoch = state.getClosedCuts().getLastEpoch();
-    long firstGeneration = Long.MAX_VALUE;
-    for (Participant member : members) {
-      firstGeneration = Math.min(firstGeneration, member.join.generation());
-      // A generation starts with the position of its snapshot, which no closure has chosen.
-      if (member.join.markerEpoch() >= member.join.generation()) {
-        closedEpoch = Math.max(closedEpoch, member.join.markerEpoch());
-      }
-    }
-    return Math.max(closedEpoch + 1, firstGeneration);
+            platform.random().nextLong(), lastEpoch, participants, absentCount == 0, deferred));
   }
 }

@@ -52,6 +52,11 @@ record EpochHistory(List<Block> blocks, List<EpochRecord> recentRecords) {
     return recentRecords.isEmpty() ? 0 : recentRecords.getLast().epoch();
   }
 
+  /** Returns the {@link EpochRecord#extraIntervalCount} of the open epoch. */
+  long getExtraIntervalCount() {
+    return recentRecords.isEmpty() ? 0 : recentRecords.getLast().extraIntervalCount();
+  }
+
   EpochHistory appendRecord(EpochRecord record) throws IOException {
     if (recentRecords.size() < RECORDS_PER_BLOCK) {
       return new EpochHistory(

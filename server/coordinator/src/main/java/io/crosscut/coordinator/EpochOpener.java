@@ -8,6 +8,7 @@ import io.crosscut.coordinator.EpochStateMachine.OpenEpoch;
 import io.crosscut.coordinator.IncarnationStart.Baseline;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Platform;
+import io.crosscut.protocol.CutTrace;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.EpochProtocol.EpochNotOpened;
 import io.crosscut.protocol.message.EpochProtocol.SubscribeEpochs;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The leader's work during one term: it proposes one epoch at once, and then one at each multiple
  * of the interval. At most one proposal is uncommitted, so a slow commit lengthens an epoch, and
- * never skips an epoch number.
+ * never skips an epoch number. An overload of the standbys lengthens epochs too.
  *
  * <p>A service that cannot verify tokens yet, such as one of version 1.0.0, may adopt an epoch that
  * nobody has opened. No marker can pass its records, so the leader continues after that epoch.
@@ -45,10 +46,16 @@ final class EpochOpener {
   /** A stand-in of version 1.0.0 refuses every token above twice this epoch. */
   private static final long MAX_SKIP_TARGET_DURING_UPGRADE = 1L << 61;
 
+  /** Overloaded standbys get no new epoch while this many are unsaved. */
+  private static final long MAX_UNSAVED_EPOCHS_IN_OVERLOAD = 5;
+
+  private static final long MAX_OVERLOAD_EPOCH_NANOS = MILLISECONDS.toNanos(2000);
+
   private final Platform platform;
   private final ClusterConfig config;
   private final AgentSubscriptions agents;
   private final StandbyLinks standbys;
+  private final CutCloser closer;
   private final Consumer<byte[]> proposer;
   private final ChangeQueue changes;
   private final TimelineSizeCheck sizeCheck;
@@ -60,7 +67,11 @@ final class EpochOpener {
   /** The highest epoch that an agent has found in its source since it subscribed. */
   private long reportedSourceEpoch;
 
+  /** See {@link EpochRecord#extraIntervalCount}; includes those of the open epoch. */
+  private long extraIntervalCount;
+
   private long dueAtNanos;
+  private long proposedAtNanos;
   private boolean startingIncarnation;
   private boolean hasOpenedEpoch;
   private boolean stopped;
@@ -71,7 +82,9 @@ final class EpochOpener {
       ClusterConfig config,
       AgentSubscriptions agents,
       StandbyLinks standbys,
+      CutCloser closer,
       Consumer<byte[]> proposer) {
+    this.closer = closer;
     this.platform = platform;
     this.config = config;
     this.agents = agents;
@@ -85,6 +98,8 @@ final class EpochOpener {
   /** Continues after {@code committed}, in a new incarnation if the log may lack epochs. */
   void start(CoordinatorState committed, boolean electedAfterRestart) {
     dueAtNanos = platform.clock().getMonotonicNanos();
+    extraIntervalCount = committed.history().getExtraIntervalCount();
+    proposedAtNanos = dueAtNanos - MAX_OVERLOAD_EPOCH_NANOS;
     scheduleProposal(committed, electedAfterRestart);
   }
 
@@ -95,6 +110,10 @@ final class EpochOpener {
   /** Returns whether this term has committed an epoch, and no other node is ahead of the log. */
   boolean hasCurrentLog() {
     return hasOpenedEpoch && !startingIncarnation;
+  }
+
+  long getExtraIntervalCount() {
+    return extraIntervalCount;
   }
 
   List<String> getAwaitedStandbys() {
@@ -147,7 +166,27 @@ final class EpochOpener {
       Baseline baseline = start.getCommittedBaseline();
       scheduleTask(
           Math.max(0, dueAtNanos - platform.clock().getMonotonicNanos()),
-          () -> proposeEpoch(baseline));
+          () -> proposeUnlessOverloaded(baseline));
+    }
+  }
+
+  /**
+   * An epoch costs the standbys a manifest and a dependency check for each source, however few
+   * bytes it has. If that exceeds their CPU time, epochs open only as fast as they are saved.
+   * Measurements: journal/overload.md.
+   */
+  private void proposeUnlessOverloaded(Baseline baseline) {
+    long unsavedCount = proposedEpoch - standbys.findOverloadedEpoch().orElse(proposedEpoch);
+    if (unsavedCount >= MAX_UNSAVED_EPOCHS_IN_OVERLOAD
+        && platform.clock().getMonotonicNanos() - proposedAtNanos < MAX_OVERLOAD_EPOCH_NANOS) {
+      scheduleTask(
+          config.getEpochInterval().toNanos(),
+          () -> {
+            extraIntervalCount++;
+            proposeUnlessOverloaded(baseline);
+          });
+    } else {
+      proposeEpoch(baseline);
     }
   }
 
@@ -186,7 +225,8 @@ final class EpochOpener {
       key = key.enforceFrom(proposedEpoch);
     }
     long intervalNanos = config.getEpochInterval().toNanos();
-    long lateNanos = Math.max(0, platform.clock().getMonotonicNanos() - dueAtNanos);
+    proposedAtNanos = platform.clock().getMonotonicNanos();
+    long lateNanos = Math.max(0, proposedAtNanos - dueAtNanos);
     dueAtNanos += (lateNanos / intervalNanos + 1) * intervalNanos;
     Topology topology =
         changes
@@ -194,6 +234,9 @@ final class EpochOpener {
             .addDecisions(standbys.getReportedDecisions(), proposedEpoch);
     if (baseline.needsReseed() || proposedEpoch - baseline.lastEpoch() > MAX_SKIPPED_MARKERS) {
       topology = requestReseeds(topology);
+    }
+    if (!startingIncarnation) {
+      topology = closer.updateSkippedCuts(topology, proposedEpoch);
     }
     ProposalInvariants.checkProposal(state, baseline, proposedEpoch, topology);
     OpenEpoch command =
@@ -205,9 +248,11 @@ final class EpochOpener {
                 proposedEpoch,
                 platform.clock().getWallMicros(),
                 topology.epoch(),
-                standbys.listClockReadings()),
+                standbys.listClockReadings(),
+                extraIntervalCount),
             topology.equals(state.topology()) ? null : topology,
             baseline.discardsRecords());
+    CutTrace.recordStage(CutTrace.Stage.PROPOSED, "", proposedEpoch - 1);
     proposer.accept(
         EpochStateMachine.encodeCommand(command, key.equals(state.epochKey()) ? null : key));
   }

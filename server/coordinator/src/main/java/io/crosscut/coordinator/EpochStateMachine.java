@@ -31,12 +31,13 @@ final class EpochStateMachine implements StateMachine<CoordinatorState> {
   /**
    * Commits the markers of external sources (rule 27).
    *
-   * @param savedEpoch the markers up to it are no longer needed
+   * @param topologyEpoch that of the topology whose skipped cuts the closure relies on
    */
-  record CloseCut(long incarnation, long previousClosedEpoch, ClosedCut cut, long savedEpoch) {
+  record CloseCut(long incarnation, long previousClosedEpoch, ClosedCut cut, long topologyEpoch) {
     boolean appliesTo(CoordinatorState state) {
       return incarnation == state.incarnation()
-          && previousClosedEpoch == state.getClosedCuts().getLastEpoch();
+          && previousClosedEpoch == state.getClosedCuts().lastEpoch()
+          && topologyEpoch == state.topology().epoch();
     }
   }
 
@@ -78,7 +79,7 @@ final class EpochStateMachine implements StateMachine<CoordinatorState> {
         state.topology(),
         state.history(),
         state.epochKey(),
-        state.getClosedCuts().appendCut(command.cut, command.savedEpoch));
+        state.getClosedCuts().appendCut(command.cut));
   }
 
   private static CoordinatorState openEpoch(

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.crosscut.coordinator.TopologyRecovery.Report;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.config.NodeConfig;
+import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.message.CounterLimits;
 import io.crosscut.protocol.message.EpochProtocol.SubscribeEpochs;
 import io.crosscut.protocol.topology.SourceHistory;
@@ -149,7 +149,11 @@ final class IncarnationStart {
             lastEpoch,
             topology.timeline() == config.getTimeline()
                 ? new Topology(
-                    topology.timeline(), lastEpoch + 1, topology.sources(), topology.decisions())
+                    topology.timeline(),
+                    lastEpoch + 1,
+                    topology.sources(),
+                    topology.decisions(),
+                    topology.skippedCuts())
                 : topology,
             superseded);
       }
@@ -194,7 +198,11 @@ final class IncarnationStart {
     long epoch =
         reports.stream().mapToLong(report -> report.topology().epoch()).max().orElseThrow();
     return new Topology(
-        sources.isEmpty() ? 0 : sources.getLast().timeline(), epoch, sources, base.decisions());
+        sources.isEmpty() ? 0 : sources.getLast().timeline(),
+        epoch,
+        sources,
+        base.decisions(),
+        base.timeline() == config.getTimeline() ? base.skippedCuts() : null);
   }
 
   /** Returns whether anything but the claims of {@code reporter} shows that the log may be old. */
@@ -256,7 +264,7 @@ final class IncarnationStart {
   }
 
   private Optional<String> findConfiguredAgent(String source) {
-    return config.findAgentOf(source).map(NodeConfig::name);
+    return config.findAgentOf(source).map(AgentConfig::getBaseName);
   }
 
   /** Returns the result of the last {@link #pollBaseline}. */
@@ -327,7 +335,7 @@ final class IncarnationStart {
     Stream<String> names =
         topology.timeline() == config.getTimeline()
             ? topology.listCurrentSources().stream().map(SourceHistory::agent)
-            : config.agents().stream().map(NodeConfig::name);
+            : config.agents().stream().map(AgentConfig::getBaseName);
     return names.collect(Collectors.toCollection(HashSet::new));
   }
 

@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
+import io.crosscut.protocol.audit.AuditLog;
+import io.crosscut.protocol.audit.AuditReplica;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.message.AuditProtocol;
 import io.crosscut.protocol.message.ClockReading;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.EpochProtocol.StandbyBeacon;
@@ -24,8 +27,10 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,6 +48,8 @@ final class StandbyLinks {
 
   /** The drift margin of a beacon that is this much older than two others adds 60 ms to the age. */
   private static final long MAX_BEACON_LAG_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private static final long OVERLOAD_REPORT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   /**
    * A standby's clock had reached {@code reading} when the local one showed {@code
@@ -75,11 +82,14 @@ final class StandbyLinks {
       ClusterConfig config,
       Hello self,
       AgentSubscriptions agents,
-      BackupBinding binding) {
+      BackupBinding binding,
+      AuditLog auditLog) {
     this.binding = binding;
     this.agents = agents;
     clock = platform.clock();
     for (StandbyConfig standby : config.listStandbys(ClusterConfig.CATALOG_GROUP)) {
+      AuditReplica auditReplica =
+          auditLog.addReplica(message -> requireNonNull(dialers.get(standby.name())).send(message));
       Dialer dialer =
           new Dialer(
               platform,
@@ -87,12 +97,22 @@ final class StandbyLinks {
               self,
               new Dialer.Listener() {
                 @Override
+                public void onConnected() {
+                  auditReplica.onConnected();
+                }
+
+                @Override
                 public void onMessage(Message message) {
-                  handleMessage(standby.name(), message);
+                  if (message instanceof AuditProtocol) {
+                    auditReplica.onMessage(message);
+                  } else {
+                    handleMessage(standby.name(), message);
+                  }
                 }
 
                 @Override
                 public void onDisconnected() {
+                  auditReplica.onDisconnected();
                   requireNonNull(relays.get(standby.name())).closeSessions();
                 }
               });
@@ -181,6 +201,23 @@ final class StandbyLinks {
                         .allMatch(beacon -> beacon.incompleteGroups().contains(group)))
             .map(group -> "all standbys of group " + group);
     return Stream.concat(catalogNodes, otherNodes).toList();
+  }
+
+  /** Returns the first unsaved epoch if two standbys are short of CPU. */
+  OptionalLong findOverloadedEpoch() {
+    long nowNanos = clock.getMonotonicNanos();
+    LongSummaryStatistics epochs =
+        clockBounds.entrySet().stream()
+            .filter(
+                entry ->
+                    nowNanos - entry.getValue().getLast().receivedAtNanos
+                        < OVERLOAD_REPORT_TIMEOUT_NANOS)
+            .mapToLong(entry -> requireNonNull(beacons.get(entry.getKey())).overloadedAtEpoch())
+            .filter(epoch -> epoch > 0)
+            .summaryStatistics();
+    return epochs.getCount() >= ClusterConfig.QUORUM
+        ? OptionalLong.of(epochs.getMax())
+        : OptionalLong.empty();
   }
 
   boolean hasBeaconMajority() {

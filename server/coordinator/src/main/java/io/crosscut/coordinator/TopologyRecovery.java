@@ -140,7 +140,7 @@ final class TopologyRecovery {
   }
 
   private static boolean isConfigured(ClusterConfig config, String agent, String source) {
-    return config.findAgentOf(source).filter(node -> node.name().equals(agent)).isPresent();
+    return config.findAgentOf(source).filter(node -> node.getBaseName().equals(agent)).isPresent();
   }
 
   /** Returns whether {@code source} is what applying {@code config} has added. */

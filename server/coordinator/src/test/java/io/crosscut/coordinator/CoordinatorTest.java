@@ -40,6 +40,31 @@ class CoordinatorTest {
   }
 
   @Test
+  void opensEpochsOnlyAsFastAsTwoOverloadedStandbysSaveThem() {
+    cluster.runUntilEpochsOpen(50);
+    cluster.standbys.get("standby-0").overloadedAtEpoch = 1;
+    assertThat(countEpochsOpenedIn(SECOND)).as("with one overloaded standby").isBetween(99L, 101L);
+
+    cluster.standbys.get("standby-1").overloadedAtEpoch = 1;
+    simulation.runFor(SECOND);
+    assertThat(countEpochsOpenedIn(SECOND.multipliedBy(10))).as("without a save").isBetween(4L, 5L);
+
+    long firstUnsavedEpoch = cluster.getLastEpoch();
+    cluster.standbys.get("standby-1").overloadedAtEpoch = firstUnsavedEpoch;
+    simulation.runFor(SECOND);
+    assertThat(cluster.getLastEpoch()).isEqualTo(firstUnsavedEpoch + 5);
+
+    cluster.standbys.get("standby-1").overloadedAtEpoch = 0;
+    assertThat(countEpochsOpenedIn(SECOND)).as("after the overload").isBetween(85L, 101L);
+  }
+
+  private long countEpochsOpenedIn(Duration duration) {
+    long firstEpoch = cluster.getLastEpoch();
+    simulation.runFor(duration);
+    return cluster.getLastEpoch() - firstEpoch;
+  }
+
+  @Test
   void provesStandbyClocksToWithinOneTripAcrossRebootsAndOutages() {
     cluster.runUntilEpochsOpen(50);
     simulation.getHost("standby-0").losePower();

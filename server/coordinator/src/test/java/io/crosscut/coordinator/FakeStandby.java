@@ -25,6 +25,7 @@ final class FakeStandby {
   final Map<String, CoordinatorReport> reports = new ConcurrentHashMap<>();
   long highestEpoch;
   long backupId;
+  long overloadedAtEpoch;
   Topology topology = Topology.NONE;
 
   void start(Platform platform, ClusterConfig config, String name) {
@@ -70,7 +71,8 @@ final class FakeStandby {
                                   topology.epoch(),
                                   List.of(),
                                   backupId,
-                                  null)));
+                                  null,
+                                  overloadedAtEpoch)));
             });
   }
 }

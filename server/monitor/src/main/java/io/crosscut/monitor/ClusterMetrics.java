@@ -3,7 +3,9 @@ package io.crosscut.monitor;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.admin.ClusterStatus;
+import io.crosscut.admin.ClusterStatus.FollowerStatus;
 import io.crosscut.admin.ClusterStatus.GroupStatus;
+import io.crosscut.admin.ClusterStatus.ItemAge;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.admin.ClusterStatus.RestorableRange;
 import io.crosscut.admin.ClusterStatus.SeedingSource;
@@ -85,12 +87,29 @@ final class ClusterMetrics {
           "Reports of lost writes that no operator has acknowledged",
           restorable.alerts().size());
     }
+    ClusterStatus.ArchiveStatus archive = status.retention().archive();
+    if (archive != null) {
+      meters.addGauge(
+          "crosscut_archived_epoch", "The newest cut in the archive", archive.lastEpoch());
+      meters.addFlag(
+          "crosscut_archive_failing",
+          "Whether the archive is slow, down or returns wrong bytes",
+          archive.alert() != null);
+    }
     meters.addGauge(
         "crosscut_held_cuts", "Cuts exempt from expiry", restorable.heldEpochs().size());
     meters.addGauge(
         "crosscut_untracked_cuts",
         "Restorable cuts that add a write whose dependencies cannot be checked",
         status.untracked().cutCount());
+    for (ItemAge age : status.untracked().itemAges()) {
+      meters.addGauge(
+          "crosscut_source_all_objects_age_seconds",
+          "Upper bound on the age of the bucket's untracked objects in the newest cut",
+          toSeconds(age.ageMs()),
+          "source",
+          age.source());
+    }
   }
 
   private static void addMemberMetrics(Meters meters, ClusterStatus status) {
@@ -101,6 +120,22 @@ final class ClusterMetrics {
           group.storingNodeCount(),
           "group",
           Integer.toString(group.group()));
+    }
+    // The catalog of an isolated node receives no renewal.
+    if (!status.newerCutsMayExist()) {
+      for (FollowerStatus follower : status.followers()) {
+        String[] labels = {"location", follower.location()};
+        meters.addGauge(
+            "crosscut_follower_epoch",
+            "The last cut that the follower has reported",
+            follower.epoch(),
+            labels);
+        meters.addFlag(
+            "crosscut_follower_lagging",
+            "Whether the follower has stopped or is over 5 s behind",
+            follower.lagging(),
+            labels);
+      }
     }
     for (NodeStatus node : status.nodes()) {
       // An isolated node sees itself working, which would hide the view of the other two.
@@ -152,6 +187,11 @@ final class ClusterMetrics {
           "crosscut_source_seeding",
           "Whether a snapshot is being shipped",
           seedingSources.contains(source.name()),
+          labels);
+      meters.addFlag(
+          "crosscut_source_in_standby_region",
+          "Whether the round trip shows that the source shares a region with a standby",
+          status.link().sourcesInStandbyRegion().contains(source.name()),
           labels);
       meters.addFlag(
           "crosscut_source_moving",

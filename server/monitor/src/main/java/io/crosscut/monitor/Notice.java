@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crosscut.admin.ClusterStatus;
 import io.crosscut.admin.ClusterStatus.FailedProcess;
+import io.crosscut.admin.ClusterStatus.ItemAge;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.admin.ClusterStatus.PromotionStatus;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
@@ -123,8 +124,9 @@ record Notice(Severity severity, String label, String text) {
               "Flagged",
               "cuts from "
                   + firstFlaggedEpoch
-                  + " on may not be causally closed, because a source lost acknowledged writes;"
-                  + " once its data is repaired, run 'crosscut acknowledge'"));
+                  + " on may not be causally closed, because a source lost acknowledged writes, and"
+                  + " no wait is confirmed; once its data is repaired, run 'crosscut"
+                  + " acknowledge'"));
     }
     for (LossAlert alert : status.restorable().alerts()) {
       notices.add(
@@ -134,7 +136,23 @@ record Notice(Severity severity, String label, String text) {
               CutCaveats.describeAlert(alert)
                   + "; once they are repeated or given up, run 'crosscut acknowledge'"));
     }
+    if (!status.link().sourcesInStandbyRegion().isEmpty()) {
+      notices.add(
+          new Notice(
+              Severity.WARNING,
+              "Region",
+              "production and its backup share a region, by the round trip of "
+                  + Units.formatList(status.link().sourcesInStandbyRegion())
+                  + "; the loss of that region would destroy both"));
+    }
     notices.addAll(RetentionText.listNotices(status.retention()));
+    if (!status.untracked().itemAges().isEmpty()) {
+      notices.add(
+          new Notice(
+              Severity.INFO,
+              "Listed",
+              formatItems(status.untracked().itemAges(), Notice::describeItemAge)));
+    }
     if (status.untracked().cutCount() > 0) {
       notices.add(
           new Notice(Severity.INFO, "Untracked", describeUntrackedWrites(status.untracked())));
@@ -172,6 +190,15 @@ record Notice(Severity severity, String label, String text) {
     return notices;
   }
 
+  private static String describeItemAge(ItemAge age) {
+    return "all objects of "
+        + age.source()
+        + (age.epoch() == null ? "" : " as of cut " + age.epoch())
+        + (age.ageMs() == null
+            ? " (of unknown age)"
+            : " (at most " + Units.formatDuration(age.ageMs()) + " old)");
+  }
+
   private static String describeUntrackedWrites(UntrackedStatus untracked) {
     return "writes whose dependencies cannot be checked are in %d of the restorable cuts, last in cut %d"
             .formatted(untracked.cutCount(), untracked.newestEpoch())
@@ -195,15 +222,16 @@ record Notice(Severity severity, String label, String text) {
                     Severity.WARNING,
                     "Nodes",
                     formatItems(processes, FailedProcess::name) + ": " + describeFailure(kind))));
-    if (!status.laggingFollowers().isEmpty()) {
+    if (!status.listLaggingFollowers().isEmpty()) {
       notices.add(
           new Notice(
               Severity.WARNING,
               "Follower",
               formatItems(
-                      status.laggingFollowers(),
+                      status.listLaggingFollowers(),
                       follower -> follower.location() + " last reported cut " + follower.epoch())
-                  + "; a promotion there takes longer, so check that 'crosscut follow' runs"));
+                  + "; a promotion there takes longer. Start its follower, or retire the copy with"
+                  + " 'crosscut unfollow'"));
     }
     return notices;
   }

@@ -1,5 +1,6 @@
 package io.crosscut.monitor;
 
+import io.crosscut.admin.ClusterStatus.ArchiveStatus;
 import io.crosscut.admin.ClusterStatus.RetentionStatus;
 import io.crosscut.protocol.config.Durations;
 import java.util.ArrayList;
@@ -13,7 +14,17 @@ final class RetentionText {
     Double effectiveS = retention.effectiveS();
     Double pendingS = retention.pendingS();
     return (effectiveS == null ? "unknown" : formatSeconds(effectiveS))
-        + (pendingS == null ? "" : "; " + formatSeconds(pendingS) + " is pending");
+        + (pendingS == null ? "" : "; " + formatSeconds(pendingS) + " is pending")
+        + (retention.archive() == null ? "" : formatArchive(retention.archive()));
+  }
+
+  private static String formatArchive(ArchiveStatus archive) {
+    return "; "
+        + formatSeconds(archive.effectiveS())
+        + " in the archive, which has "
+        + (archive.lastEpoch() == 0
+            ? "no cut"
+            : "cuts " + archive.firstEpoch() + " to " + archive.lastEpoch());
   }
 
   static List<Notice> listNotices(RetentionStatus retention) {
@@ -35,6 +46,24 @@ final class RetentionText {
                   + formatSeconds(pendingS)
                   + " is not in effect; "
                   + remedy));
+    }
+    ArchiveStatus archive = retention.archive();
+    if (archive != null && archive.alert() != null) {
+      notices.add(
+          new Notice(
+              Notice.Severity.WARNING,
+              "Archive",
+              archive.alert() + ". The standbys keep what it lacks, until they are full"));
+    }
+    if (archive != null && archive.pendingS() != null) {
+      notices.add(
+          new Notice(
+              Notice.Severity.WARNING,
+              "Archive",
+              "the file's retention of "
+                  + formatSeconds(archive.pendingS())
+                  + " is not in effect; copy the file to every standby, and confirm a lower value"
+                  + " with 'crosscut archive lower-retention'"));
     }
     if (retention.provisionalHold() != null) {
       notices.add(

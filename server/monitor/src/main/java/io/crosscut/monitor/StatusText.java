@@ -53,6 +53,15 @@ public final class StatusText {
     text.append(formatField("Retention", RetentionText.formatRetention(status.retention())));
     text.append(formatField("Link", formatLink(status.link())));
     text.append(formatField("Working", formatNodeCounts(status.nodes())));
+    if (!status.followers().isEmpty()) {
+      text.append(
+          formatField(
+              "Followers",
+              Units.formatList(
+                  status.followers().stream()
+                      .map(follower -> follower.location() + " at cut " + follower.epoch())
+                      .toList())));
+    }
     text.append(formatVersions(status.nodes()));
     text.append('\n').append(formatGroups(status));
     if (status.promotion() == null) {

@@ -15,7 +15,7 @@ class RetentionTextTest {
       double pendingS, String expectedValue, String expectedRemedy) throws IOException {
     StatusReading reading =
         SampleStatus.createReading(
-            Map.of("retention", new RetentionStatus(86_400.0, pendingS, null)));
+            Map.of("retention", new RetentionStatus(86_400.0, pendingS, null, null)));
     assertThat(StatusText.formatStatus(reading, false))
         .contains("Retention:  1d; " + expectedValue + " is pending", expectedRemedy);
   }

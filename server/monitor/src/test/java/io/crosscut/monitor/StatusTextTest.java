@@ -2,8 +2,10 @@ package io.crosscut.monitor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.ClusterStatus;
 import io.crosscut.admin.ClusterStatus.BlockingStream;
 import io.crosscut.admin.ClusterStatus.GroupStatus;
+import io.crosscut.admin.ClusterStatus.LinkUse;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.admin.ClusterStatus.PromotionStatus;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
@@ -29,17 +31,35 @@ class StatusTextTest {
             "?.o##. peak 2.4 s",
             "cuts 2000 to 5000, about 5.0 min; gaps 3000 to 3200; held 1500",
             "40.0 Mbit/s, 40% of 100.0 Mbit/s; backlog 0 ms",
-            "25% of 1.0 GB");
+            "Followers:  host:/warm at cut 4990",
+            "25% of 1.0 GB")
+        .doesNotContain("Region");
+  }
+
+  @Test
+  void warnsOfASharedRegion() throws IOException {
+    LinkUse link = new LinkUse(0, null, 0L, List.of("database-0"));
+
+    assertThat(StatusText.formatStatus(SampleStatus.createReading(Map.of("link", link)), false))
+        .contains("Region:     production and its backup share a region", "trip of database-0");
   }
 
   @Test
   void countsUntrackedWrites() throws IOException {
-    UntrackedStatus untracked = new UntrackedStatus(3, 4200L, Map.of("database-0", 17L));
+    UntrackedStatus untracked =
+        new UntrackedStatus(
+            3,
+            4200L,
+            Map.of("database-0", 17L),
+            List.of(new ClusterStatus.ItemAge("objects", 4100L, 2400L)));
 
     assertThat(
             StatusText.formatStatus(
                 SampleStatus.createReading(Map.of("untracked", untracked)), false))
-        .contains("in 3 of the restorable cuts, last in cut 4200", "17 in database-0");
+        .contains(
+            "in 3 of the restorable cuts, last in cut 4200",
+            "17 in database-0",
+            "all objects of objects as of cut 4100 (at most 2.4 s old)");
     assertThat(StatusText.formatStatus(SampleStatus.createReading(Map.of()), false))
         .doesNotContain("Untracked");
   }
@@ -88,6 +108,7 @@ class StatusTextTest {
               0,
               true,
               false,
+              null,
               List.of(),
               streams));
       streams.forEach(stream -> blockingStreams.add(new BlockingStream(stream, reason)));

@@ -25,6 +25,11 @@ public interface Disk {
     return false;
   }
 
+  /** Returns whether both paths exist, and are known to be on one device. */
+  default boolean isSameDevice(Path first, Path second) {
+    return false;
+  }
+
   /** Returns the sorted entry names of {@code directory}; none if it is absent. */
   List<String> listNames(Path directory) throws IOException;
 
@@ -56,4 +61,10 @@ public interface Disk {
 
   /** Locks {@code file} until the result is closed or the process ends; empty if it is locked. */
   Optional<Closeable> tryLock(Path file) throws IOException;
+
+  /**
+   * Blocks while another process has the lock of {@code file}, for at most {@code timeoutNanos}. It
+   * may return earlier. This process must not have that lock, which the call could release.
+   */
+  default void awaitUnlock(Path file, long timeoutNanos) throws IOException {}
 }

@@ -13,7 +13,10 @@ public interface EventLoop extends Executor {
   /** Creates a thread for blocking work whose results return to this loop. */
   Worker createWorker(String name);
 
-  /** Runs {@code task} until the node stops, with {@code intervalNanos} before each run. */
+  /**
+   * Runs {@code task} every {@code intervalNanos} until the node stops. The delay before a run can
+   * be as short as half of that, and missed runs are not repeated.
+   */
   default void scheduleRepeatedly(long intervalNanos, Runnable task) {
     schedule(
         intervalNanos,

@@ -36,6 +36,11 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
+  public boolean isSameDevice(Path first, Path second) {
+    return disk.isSameDevice(first, second);
+  }
+
+  @Override
   public List<String> listNames(Path directory) throws IOException {
     return disk.listNames(directory);
   }
@@ -68,6 +73,11 @@ public abstract class ForwardingDisk implements Disk {
   @Override
   public Optional<Closeable> tryLock(Path file) throws IOException {
     return disk.tryLock(file);
+  }
+
+  @Override
+  public void awaitUnlock(Path file, long timeoutNanos) throws IOException {
+    disk.awaitUnlock(file, timeoutNanos);
   }
 
   /** Passes every call to another file. */

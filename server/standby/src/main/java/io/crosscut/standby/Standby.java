@@ -1,8 +1,9 @@
 package io.crosscut.standby;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.crosscut.connector.source.EpochKey;
+import io.crosscut.platform.AccessRole;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Disk;
@@ -15,10 +16,14 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.AuditProtocol.ShareAuditEntries;
 import io.crosscut.protocol.message.CatalogProtocol.AcceptAbsence;
 import io.crosscut.protocol.message.CatalogProtocol.Answer;
+import io.crosscut.protocol.message.CatalogProtocol.AuditEntries;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
+import io.crosscut.protocol.message.CatalogProtocol.DeclareRead;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
+import io.crosscut.protocol.message.CatalogProtocol.ReadAuditLog;
 import io.crosscut.protocol.message.CatalogProtocol.ReadDeltas;
 import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;
 import io.crosscut.protocol.message.CatalogProtocol.ReadLastDelta;
@@ -36,7 +41,9 @@ import io.crosscut.protocol.message.ConsensusProtocol;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionReply;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
+import io.crosscut.protocol.message.DecisionProtocol.Outcome;
 import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
+import io.crosscut.protocol.message.EvidenceProtocol.ShareEpochKey;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
 import io.crosscut.protocol.message.GroupProtocol.ListSequences;
 import io.crosscut.protocol.message.GroupProtocol.SequenceList;
@@ -48,6 +55,7 @@ import io.crosscut.protocol.message.ReplicationProtocol.MissingCuts;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerAddresses;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.ReplicationProtocol.SequenceEnd;
 import io.crosscut.protocol.message.ReplicationProtocol.StoredCutRange;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
@@ -61,6 +69,8 @@ import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.session.RefusalException;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.writer.WriterRegistry;
+import io.crosscut.standby.audit.AuditService;
+import io.crosscut.standby.catalog.ArchiveTracker;
 import io.crosscut.standby.catalog.CatalogService;
 import io.crosscut.standby.compaction.Compactor;
 import io.crosscut.standby.compaction.DeferredDeletionDisk;
@@ -87,9 +97,11 @@ import io.crosscut.standby.recovery.PeerAdmission;
 import io.crosscut.standby.recovery.PeerInstances;
 import io.crosscut.standby.recovery.RecoveryGate;
 import io.crosscut.standby.recovery.RollbackDetector;
+import io.crosscut.standby.replication.GroupPaths;
 import io.crosscut.standby.replication.MoveLinks;
 import io.crosscut.standby.replication.Peer;
 import io.crosscut.standby.replication.Repairer;
+import io.crosscut.standby.replication.SharedDiskPolicy;
 import io.crosscut.standby.retention.ExpiryChecker;
 import io.crosscut.standby.retention.FloorSelector;
 import io.crosscut.standby.retention.LostHolds;
@@ -113,7 +125,6 @@ import org.slf4j.LoggerFactory;
 /** A standby node: connects its parts, and routes each message by the role of its sender. */
 public final class Standby {
   private static final Logger LOGGER = LoggerFactory.getLogger(Standby.class);
-  private static final long PEER_STATE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final ClusterConfig config;
   private final EventLoop loop;
@@ -131,6 +142,7 @@ public final class Standby {
   private final AlertService alerts;
   private final EndedTimelineSessions endedTimelines;
   private final Repairer repairer;
+  private final SharedDiskPolicy sharedDisk;
   private final BackupIdFile backupIdFile;
   private final PeerAdmission admission;
   private final PeerInstances instances;
@@ -142,6 +154,7 @@ public final class Standby {
   private final CoordinatorService coordinators;
   private final ReportService reportService;
   private final CatalogService catalog;
+  private final AuditService audit;
   private final GroupService groups;
   private final MoveLinks moveLinks;
   private final DependencyChecker dependencyChecker;
@@ -188,15 +201,18 @@ public final class Standby {
             readService,
             this::getWriters);
     endedTimelines = new EndedTimelineSessions(writer, readService, alerts);
+    repairer = new Repairer(platform, writer, budget);
+    sharedDisk = new SharedDiskPolicy(platform, config, self, writer, peers.values());
     PeerBases peerBases =
         new PeerBases(
             platform.loop(),
             writer,
             budget,
-            (query, callback) -> peers.values().forEach(peer -> peer.readStart(query, callback)));
+            (query, callback) -> peers.values().forEach(peer -> peer.readStart(query, callback)),
+            repairer::listPeerLayers);
     Compactor compactor =
         new Compactor(platform, disk, layout, writer, readService, scrubber, budget, peerBases);
-    repairer = new Repairer(platform, writer, budget);
+
     List<String> peerNames = config.listPeers(self).stream().map(StandbyConfig::name).toList();
     backupIdFile = new BackupIdFile(plainDisk, self.dataDirectory());
     instances = new PeerInstances(plainDisk, config, self);
@@ -227,7 +243,7 @@ public final class Standby {
     LostHolds lostHolds = new LostHolds(writer, losses, repairer, compactor);
     platform.loop().scheduleRepeatedly(LostHolds.INTERVAL_NANOS, lostHolds::updateLostBases);
     FloorSelector floorSelector = new FloorSelector(platform.clock(), writer, losses);
-    LinkScheduler scheduler = new LinkScheduler(platform.clock(), config.getEpochInterval());
+    LinkScheduler scheduler = new LinkScheduler(clock);
     groups =
         new GroupService(
             platform,
@@ -247,6 +263,7 @@ public final class Standby {
             Math.max(
                 writer.getDurableState().findHighestEpoch(),
                 witnessedMarkers.findHighestEpoch(writer.getTimeline()));
+    GroupPaths paths = new GroupPaths(clock, nodeName, peers.values(), repairer::isCatchingUp);
     agents =
         new AgentService(
             platform,
@@ -260,7 +277,12 @@ public final class Standby {
             losses,
             witnessedMarkers,
             peers.values(),
-            new AgentFrameReceiver());
+            paths,
+            (frame, needsForwarding) -> {
+              if (acceptFrame(frame) && needsForwarding) {
+                paths.forwardFrame(frame);
+              }
+            });
     coordinators =
         new CoordinatorService(
             platform,
@@ -270,7 +292,8 @@ public final class Standby {
             groups,
             backupIdFile,
             highestEpoch,
-            alerts::listOwnAlerts);
+            alerts::listOwnAlerts,
+            this::acceptAuditEntries);
     Hello hello = Hello.create(config, Role.STANDBY, self.name());
     catalog =
         new CatalogService(
@@ -282,6 +305,7 @@ public final class Standby {
             new StandbyCatalogHost(
                 writer, gate, compactor, agents, groups, losses, alerts, floorSelector));
     backupIdFile.bindDirectory(catalog.getLogGroupId());
+    audit = new AuditService(platform, plainDisk, config, self, catalog::isLeader);
     reportService =
         new ReportService(
             platform,
@@ -329,7 +353,7 @@ public final class Standby {
     platform
         .loop()
         .scheduleRepeatedly(
-            PEER_STATE_INTERVAL_NANOS,
+            Peer.STATE_INTERVAL_NANOS,
             () -> {
               witnessedMarkers.repairDeletedFile();
               shareState();
@@ -363,6 +387,16 @@ public final class Standby {
     dependencyChecker.updateConfig(edited);
   }
 
+  /** Returns whether this node leads the catalog log. Call it on the event loop. */
+  public boolean leadsCatalog() {
+    return catalog.isLeader();
+  }
+
+  /** Returns the receiver of the archiver's reports. Use it on the event loop. */
+  public ArchiveTracker getArchiveTracker() {
+    return catalog.getArchiveTracker();
+  }
+
   /** Returns this node's view, as for a {@link ReadReport}. Call it on the event loop. */
   public NodeReport createReport(boolean detailed) {
     return reportService.createReport(detailed, 0);
@@ -388,17 +422,20 @@ public final class Standby {
     PeerAddresses addresses = instances.describeAddresses();
     ClockReading reading = new ClockReading(nodeName, clock.getBootId(), clock.getMonotonicNanos());
     rollbackDetector.updateRunningTime();
+    sharedDisk.updatePause();
     for (Peer peer : peers.values()) {
       peer.sendAddresses(addresses);
       if (isPeerIgnored(peer.getName())) {
         writer.getCutSaver().removeNode(peer.getName());
       } else {
         peer.sendMarkers(agents.getMarkerWitness()::listNewestMarkers);
+        peer.sendKeys(alerts.listKeys());
         peer.sendState(
             writer.getDurableState(),
             sharedClaims,
             closedEpoch,
             repairer.isCatchingUp(),
+            sharedDisk.isSaturated(),
             floor,
             reading,
             peers.values());
@@ -425,6 +462,10 @@ public final class Standby {
   private boolean isPeerIgnored(String peerName) {
     return instances.isIgnored(
         peerName, reporter -> !requireNonNull(peers.get(reporter)).isUnresponsive());
+  }
+
+  private void acceptAuditEntries(ShareAuditEntries shared, Connection connection) {
+    audit.acceptSharedEntries(shared, connection);
   }
 
   private WriterRegistry getWriters() {
@@ -485,9 +526,17 @@ public final class Standby {
               .filter(coordinator -> coordinator.name().equals(remote.name()))
               .findFirst()
               .map(_ -> coordinators.openSession(remote, connection));
-      case OPERATOR -> Optional.of(new OperatorSession(connection));
+      case OPERATOR -> Optional.of(audit.wrapSession(connection, new OperatorSession(connection)));
       case STANDIN, LINK -> Optional.empty();
     };
+  }
+
+  /** Returns whether the peer is a node or an administrator. */
+  private static boolean isTrusted(Connection connection) {
+    return connection
+        .getPeerIdentity()
+        .filter(peer -> peer.role() == Role.OPERATOR && !peer.hasAccess(AccessRole.ADMIN))
+        .isEmpty();
   }
 
   private void answerRequest(Request request, Connection connection) {
@@ -502,7 +551,8 @@ public final class Standby {
     }
     Consumer<Answer> reply = answer -> connection.send(new Reply(request.id(), answer));
     switch (request.query()) {
-      case ReadReport query -> reportService.answerQuery(query, request.backupId(), reply);
+      case ReadReport query ->
+          reportService.answerQuery(query, request.backupId(), isTrusted(connection), reply);
       case ReadLocalReport _ -> reply.accept(reportService.createLocalReport());
       case AcceptAbsence(String peer) -> {
         if (gate.tryAcceptAbsence(peer)) {
@@ -512,6 +562,9 @@ public final class Standby {
       }
       case ReadTopology _ ->
           reply.accept(new StoredTopology(writer.getDurableState().getTopology()));
+      case ReadAuditLog _ -> reply.accept(new AuditEntries(audit.listEntries()));
+      // The operator's session has recorded it.
+      case DeclareRead _ -> reply.accept(new AuditEntries(List.of()));
       case CheckProofs query -> readService.checkProofs(query, reply);
       case ReadStart query -> reply.accept(readService.findStart(query));
       case ReadDeltas query ->
@@ -553,21 +606,7 @@ public final class Standby {
     return true;
   }
 
-  private final class AgentFrameReceiver implements AgentService.FrameReceiver {
-    @Override
-    public void acceptFrame(Frame frame, boolean needsForwarding) {
-      if (Standby.this.acceptFrame(frame) && needsForwarding) {
-        Peer.forwardFrame(frame, peers.values());
-      }
-    }
-
-    @Override
-    public boolean requestsDirectFrames() {
-      return Peer.isOverloadedByFailure(peers.values());
-    }
-  }
-
-  private final class OperatorSession implements Acceptor.Session {
+  private final class OperatorSession implements AuditService.OperatorHandler {
     private final Connection connection;
 
     OperatorSession(Connection connection) {
@@ -578,12 +617,20 @@ public final class Standby {
     public void onMessage(Message message) {
       if (message instanceof Request request) {
         answerRequest(request, connection);
-      } else if (message instanceof DecisionRequest request
-          && backupIdFile.isOtherBackup(request.backupId())) {
+      } else if (message instanceof DecisionRequest request) {
+        executeDecision(request, _ -> {});
+      } else if (message instanceof DecisionProtocol) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void executeDecision(DecisionRequest request, Consumer<Outcome> listener) {
+      if (backupIdFile.isOtherBackup(request.backupId())) {
         connection.send(
             new DecisionReply(request.id(), new Unavailable("belongs to another backup")));
-      } else if (message instanceof DecisionProtocol decision) {
-        catalog.handleOperatorMessage(decision, connection);
+      } else {
+        catalog.executeRequest(request, connection, listener);
       }
     }
 
@@ -613,6 +660,11 @@ public final class Standby {
         repeatAdmission(remote.addHistory(repeated.history()));
         return;
       }
+      // A promotion drops no audit entry, and a node that is recovering records requests too.
+      if (message instanceof ShareAuditEntries shared) {
+        audit.acceptSharedEntries(shared, connection);
+        return;
+      }
       if (!(message instanceof Request) && !admission.isAdmitted(remote)) {
         connection.close();
         return;
@@ -631,6 +683,7 @@ public final class Standby {
             connection.send(new MarkerWitnessed(request.requestId()));
           }
         }
+        case ShareEpochKey(EpochKey key) when peers.containsKey(name) -> alerts.addKey(key);
         case ShareMarkers shared when peers.containsKey(name) ->
             agents.getMarkerWitness().acceptSharedMarkers(shared.markers());
         case ConsensusProtocol _ when isPeerIgnored(name) -> connection.close();
@@ -644,7 +697,7 @@ public final class Standby {
             when peers.containsKey(name)
                 && request.operation().isLeaseOperation()
                 && !request.needsForwarding() ->
-            catalog.handleOperatorMessage(request, connection);
+            catalog.executeRequest(request, connection, _ -> {});
         case RepairRequest request -> readService.scheduleRepairRead(connection, request);
         case MissingCuts report -> {
           alerts.acceptReport(report);
@@ -685,8 +738,11 @@ public final class Standby {
       rollbackDetector.recordState(name, state);
       carriesState = true;
       gate.acceptPeerState(name, remote.timeline(), state);
-      repairer.updateSource(
-          peer, state.sequences(), state.forwardingDelayNanos(), state.otherForwardingDelayNanos());
+      List<SequenceEnd> sequences = peer.listSequences(state);
+      if (!sharedDisk.isLaggingSource(peer)) {
+        repairer.updateSource(
+            peer, sequences, state.forwardingDelayNanos(), state.otherForwardingDelayNanos());
+      }
       peer.acceptState(state);
       groups.acceptPeerState(name, state);
     }

@@ -1,5 +1,6 @@
 package io.crosscut.standby;
 
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
@@ -66,6 +67,11 @@ record StandbyCatalogHost(
   @Override
   public long findClosedEpoch() {
     return Math.min(groups.findClosedEpoch(), alerts.findClosedEpoch());
+  }
+
+  @Override
+  public IntervalSet getLostEpochs() {
+    return losses.getLostCuts().getEpochs();
   }
 
   @Override

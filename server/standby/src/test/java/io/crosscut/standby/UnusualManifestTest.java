@@ -79,9 +79,10 @@ final class UnusualManifestTest {
     List<Long> batchSizes = new ArrayList<>();
     BatchQueue<Long> queue =
         new BatchQueue<>(
-            standby.platform.loop(),
+            standby.platform,
             "disk",
             64 << 20,
+            _ -> 1,
             frames -> () -> frames.stream().mapToLong(Frame::contentBytes).sum(),
             batchSizes::add);
 

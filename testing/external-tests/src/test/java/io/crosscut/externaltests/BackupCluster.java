@@ -2,11 +2,14 @@ package io.crosscut.externaltests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.client.wait.SavedCutClient;
 import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.codec.Json;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.servers.Commands;
 import io.crosscut.servers.ServerProcess;
+import io.crosscut.servers.postgres.PostgresPrograms;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,25 +37,39 @@ final class BackupCluster implements Closeable {
   private final PortReservation ports = resources.add(new PortReservation());
   private final Map<String, ServerProcess> agents = new HashMap<>();
   private final Map<String, ServerProcess> coordinators = new HashMap<>();
+  private final UUID clusterId = UUID.randomUUID();
+  private final List<String> waitAddresses = new ArrayList<>();
   private final Path directory;
   private final Path configFile;
-  private final List<String> sourceNames;
+  private final List<String> agentSuffixes = new ArrayList<>();
 
   /** Writes the configuration. {@code sourceTables} is TOML that defines {@code sourceNames}. */
   BackupCluster(Path directory, String sourceTables, String... sourceNames) throws IOException {
+    this(directory, sourceTables, 1, sourceNames);
+  }
+
+  /**
+   * The second agent of a source is {@code SOURCE.1} for {@link #startAgent} and {@link #getAgent}.
+   */
+  BackupCluster(Path directory, String sourceTables, int agentCount, String... sourceNames)
+      throws IOException {
     this.directory = directory;
-    this.sourceNames = List.of(sourceNames);
     StringBuilder text =
         new StringBuilder(
             "cluster_id = \"%s\"\ncontrol_directory = \"control\"\n\n%s"
-                .formatted(UUID.randomUUID(), sourceTables));
+                .formatted(clusterId, sourceTables));
     for (int index = 0; index < NODE_COUNT; index++) {
       for (String role : List.of("coordinator", "standby")) {
         text.append(formatNode(role, role + "-" + index, "address", ports.allocateAddress()));
       }
+      waitAddresses.add(ports.allocateAddress().toString());
+      text.append("wait_address = \"%s\"\n".formatted(waitAddresses.getLast()));
     }
     for (String source : sourceNames) {
-      text.append(formatNode("agent", "agent-" + source, "source", source));
+      for (int index = 0; index < agentCount; index++) {
+        agentSuffixes.add(index == 0 ? source : source + "." + index);
+        text.append(formatNode("agent", "agent-" + agentSuffixes.getLast(), "source", source));
+      }
     }
     configFile = Files.writeString(directory.resolve("crosscut.toml"), text);
   }
@@ -63,13 +80,17 @@ final class BackupCluster implements Closeable {
       coordinators.put("coordinator-" + index, startNode("coordinator", "coordinator-" + index));
       startNode("standby", "standby-" + index);
     }
-    for (String source : sourceNames) {
-      startAgent(source);
+    for (String suffix : agentSuffixes) {
+      startAgent(suffix);
     }
   }
 
   void startAgent(String source) throws IOException {
     agents.put(source, startNode("agent", "agent-" + source));
+  }
+
+  SavedCutClient createWaitClient() throws IOException {
+    return new SavedCutClient(clusterId, waitAddresses, directory.resolve("tls/trust.pem"));
   }
 
   ServerProcess getAgent(String source) {
@@ -88,6 +109,19 @@ final class BackupCluster implements Closeable {
   JsonNode runJsonCommand(Object... arguments) throws IOException {
     String output = runCommand(Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray());
     return Json.MAPPER.readTree(output.substring(output.indexOf('{')));
+  }
+
+  /** Returns the Markdown report of a drill that passes, and throws otherwise. */
+  String runDrill(Object... arguments) throws IOException {
+    ProcessBuilder command =
+        createCommand(
+            Stream.concat(Stream.of("drill", "--max-age=1h"), Stream.of(arguments)).toArray());
+    Path binaryDirectory = PostgresPrograms.findOrInstall().binaryDirectory();
+    command.environment().put("PATH", binaryDirectory + ":" + System.getenv("PATH"));
+    String output = Commands.runCommand(command, TIMEOUT);
+    assertThat(new SystemDisk().listNames(directory))
+        .noneMatch(name -> name.startsWith("crosscut-drill"));
+    return output;
   }
 
   /** Returns the report of a saved cut that has every write acknowledged before this call. */
@@ -140,7 +174,7 @@ final class BackupCluster implements Closeable {
     List<String> command = new ArrayList<>(List.of(LAUNCHER.toString()));
     Stream.of(arguments).map(Object::toString).forEach(command::add);
     command.addAll(List.of("--config", configFile.toString()));
-    ProcessBuilder builder = new ProcessBuilder(command);
+    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("CROSSCUT_CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().put("CROSSCUT_JAVA_OPTIONS", "-Djava.io.tmpdir=" + directory);

@@ -1,6 +1,7 @@
 package io.crosscut.externaltests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.kafkaclient.KafkaDependencies;
@@ -33,6 +34,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -44,12 +46,13 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Each payment is a row and then a message. A consumer stores each message's offset in a settlement
  * row, and then commits that offset. Restores of cuts taken under this load must have no dangling
- * reference in either direction.
+ * reference in either direction, also beside {@link UnwrappedClients}, killed clients and reseeds.
  */
 class PaymentClosureTest {
   private static final String TOPIC = "payments";
@@ -74,11 +77,15 @@ class PaymentClosureTest {
   void cutsUnderLoadAreClosedAcrossPostgresAndKafka() throws Exception {
     startServers();
     List<Long> epochs = new ArrayList<>();
-    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+    try (UnwrappedClients unwrapped =
+            new UnwrappedClients(ledger.getPrimary(), createSettings(bus));
+        ExecutorService executor = Executors.newCachedThreadPool()) {
       List<Future<Void>> clients =
           List.of(
               executor.submit(() -> sendPayments(/* isTransactional= */ false)),
               executor.submit(() -> sendPayments(/* isTransactional= */ true)),
+              executor.submit(this::abandonPayments),
+              executor.submit(() -> unwrapped.changeSchemaUntil(isStopped::get)),
               executor.submit(this::settlePayments));
       try {
         backup.startNodes();
@@ -86,6 +93,9 @@ class PaymentClosureTest {
             "a payment is settled",
             () -> !listValues(ledger.getPrimary(), "SELECT id FROM settlement LIMIT 1").isEmpty());
         epochs.add(takeCutWithLateProposal("ledger"));
+        assertThat(backup.runJsonCommand("cuts", "list").get("gaps")).isEmpty();
+        unwrapped.commitLongTransactions();
+        discardUnreadLogs(unwrapped);
         epochs.add(takeCutWithLateProposal("bus"));
       } finally {
         isStopped.set(true);
@@ -96,14 +106,75 @@ class PaymentClosureTest {
     }
 
     assertThat(backup.runJsonCommand("cuts", "list").get("breaks")).isEmpty();
-    for (long epoch : epochs) {
-      requireClosedCut(epoch);
+    requireClosedCut(epochs.getFirst(), /* followsLongTransactions= */ false);
+    requireClosedCut(epochs.getLast(), /* followsLongTransactions= */ true);
+  }
+
+  /** PostgreSQL invalidates the slot and Kafka deletes records, while their agents are down. */
+  private void discardUnreadLogs(UnwrappedClients unwrapped) throws Exception {
+    backup.getAgent("ledger").kill();
+    backup.getAgent("bus").kill();
+    PostgresServer primary = ledger.getPrimary();
+    primary.changeSetting("max_slot_wal_keep_size", "16MB");
+    backup.waitUntil(
+        "the slot is lost",
+        () -> {
+          primary.executeSql("SELECT pg_switch_wal()", "CHECKPOINT");
+          return primary.queryValue("SELECT wal_status FROM pg_replication_slots").equals("lost");
+        });
+    primary.executeSql("SELECT pg_switch_wal()", "CHECKPOINT");
+    primary.changeSetting("max_slot_wal_keep_size", "10GB");
+    try (Admin admin = bus.createAdmin()) {
+      RecordsToDelete unread = RecordsToDelete.beforeOffset(unwrapped.overwriteBalance("-1") + 1);
+      admin
+          .deleteRecords(Map.of(new TopicPartition(UnwrappedClients.TOPIC, 1), unread))
+          .all()
+          .get();
+    }
+    backup.startAgent("ledger");
+    backup.startAgent("bus");
+    backup.awaitNewCut();
+    assertThat(backup.runCommand("topology", "show").lines())
+        .filteredOn(line -> line.contains("backlog dropped"))
+        .hasSize(2);
+  }
+
+  /** Each client ends after another step of its payment, without finishing or undoing anything. */
+  private Void abandonPayments() throws Exception {
+    Map<String, Object> settings = createSettings(bus);
+    settings.put("transactional.id", "killed");
+    for (int round = 0; ; round++) {
+      Producer<String, String> producer = new TrackedProducer<>(settings);
+      Connection connection = openConnection();
+      try (DependencyContext.Scope _ = new DependencyContext().makeCurrent()) {
+        // This aborts the predecessor's transaction, which blocks the consumer.
+        producer.initTransactions();
+        if (isStopped.get()) {
+          return null;
+        }
+        String id = Long.toString(paymentCount.incrementAndGet());
+        connection.setAutoCommit(false);
+        producer.beginTransaction();
+        List<Executable> steps =
+            List.of(
+                () ->
+                    connection.createStatement().execute("INSERT INTO payment VALUES (" + id + ")"),
+                () -> producer.send(new ProducerRecord<>(TOPIC, id)).get(),
+                connection::commit,
+                producer::commitTransaction);
+        assertAll(steps.subList(0, 1 + round % steps.size()));
+      } finally {
+        connection.abort(Runnable::run);
+        producer.close(Duration.ZERO);
+      }
     }
   }
 
   private void startServers() throws Exception {
     ServerUser.transferOwnership(directory);
-    ledger = resources.add(PostgresCluster.startServer(directory.resolve("ledger")));
+    ledger =
+        resources.add(
+            PostgresCluster.startServer(directory.resolve("ledger"), "wal_keep_size = 0"));
     ledger
         .getPrimary()
         .executeSql(
@@ -112,9 +183,12 @@ class PaymentClosureTest {
     bus = resources.add(KafkaCluster.startCluster(directory.resolve("bus"), 1));
     bus.createTopic(TOPIC, 1, Map.of());
     bus.createTopic(KafkaDependencies.COMMIT_TOKEN_TOPIC, 1, Map.of());
+    bus.createTopic(UnwrappedClients.TOPIC, 2, Map.of("cleanup.policy", "compact,delete"));
     destination = resources.add(KafkaCluster.startCluster(directory.resolve("destination"), 1));
     String tables =
-        KafkaBackupTest.formatTable(bus) + PostgresBackupTest.formatTable("ledger", ledger);
+        KafkaBackupTest.formatTable(bus)
+                .replace("topics = [", "topics = [\"" + UnwrappedClients.TOPIC + "\", ")
+            + PostgresBackupTest.formatTable("ledger", ledger);
     backup = resources.add(new BackupCluster(directory, tables, "ledger", "bus"));
   }
 
@@ -189,7 +263,7 @@ class PaymentClosureTest {
     return null;
   }
 
-  private void requireClosedCut(long epoch) throws Exception {
+  private void requireClosedCut(long epoch, boolean followsLongTransactions) throws Exception {
     Path output = directory.resolve("restored-" + epoch);
     Path destinationFile =
         Files.writeString(
@@ -199,7 +273,7 @@ class PaymentClosureTest {
     ServerUser.transferOwnership(output);
     try (PostgresServer copy = ledger.startCopy(output.resolve("ledger"));
         Admin admin = destination.createAdmin()) {
-      List<ConsumerRecord<String, String>> messages = readRestoredMessages();
+      List<ConsumerRecord<String, String>> messages = readRestoredMessages(PARTITION);
       long groupOffset =
           admin
               .listConsumerGroupOffsets(GROUP)
@@ -225,23 +299,30 @@ class PaymentClosureTest {
       assertThat(settlements.size() - consumedCount)
           .as("the settlements of cut %d beyond the group's offset", epoch)
           .isBetween(0L, 1L);
+      assertThat(copy.queryValue("SELECT count(*) FROM import"))
+          .isEqualTo(followsLongTransactions ? "10000" : "0");
+      assertThat(readRestoredMessages(new TopicPartition(UnwrappedClients.TOPIC, 0)))
+          .hasSize(followsLongTransactions ? 1 : 0);
+      assertThat(copy.queryValue("SELECT count(*) FROM report")).isEqualTo("100");
+      assertThat(copy.runProgram("pg_amcheck", "--install-missing", "--heapallindexed")).isEmpty();
 
-      admin.deleteTopics(List.of(TOPIC, KafkaDependencies.COMMIT_TOKEN_TOPIC)).all().get();
+      admin.deleteTopics(admin.listTopics().names().get()).all().get();
       backup.waitUntil("the topics are deleted", () -> admin.listTopics().names().get().isEmpty());
     }
     new SystemDisk().deleteRecursively(output);
   }
 
-  private List<ConsumerRecord<String, String>> readRestoredMessages() throws Exception {
+  private List<ConsumerRecord<String, String>> readRestoredMessages(TopicPartition partition)
+      throws Exception {
     List<ConsumerRecord<String, String>> messages = new ArrayList<>();
     try (Consumer<String, String> consumer = new KafkaConsumer<>(createSettings(destination))) {
-      consumer.assign(List.of(PARTITION));
-      long endOffset = consumer.endOffsets(List.of(PARTITION)).get(PARTITION);
+      consumer.assign(List.of(partition));
+      long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
       backup.waitUntil(
           "the restored partition is read",
           () -> {
             consumer.poll(Duration.ofMillis(100)).forEach(messages::add);
-            return consumer.position(PARTITION) >= endOffset;
+            return consumer.position(partition) >= endOffset;
           });
     }
     return messages;

@@ -2,6 +2,7 @@ package io.crosscut.externaltests;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.platform.ResourceStack;
@@ -61,6 +62,7 @@ class PostgresBackupTest {
     long firstEpoch = awaitSavedPayments();
 
     requireClosureOfALateProposal(firstEpoch);
+    String laterToken = context.exportWaitToken();
     ledger.getPrimary().executeSql("CREATE TABLE untracked AS SELECT 1 AS id");
     awaitSavedPayments();
     assertThat(
@@ -86,9 +88,19 @@ class PostgresBackupTest {
     assertThat(backup.runCommand("cuts", "show", lastEpoch)).contains("on timeline 2");
     assertThat(countItems(restoreCut(firstEpoch))).isEqualTo(new ItemCounts(10, 10));
 
+    assertThat(countItems(restoreCut(lastEpoch)))
+        .isEqualTo(new ItemCounts(paymentCount, paymentCount));
+    // The ledger's WAL has two timelines, and it also has the table "untracked".
+    assertThat(backup.runDrill("--cut", lastEpoch))
+        .containsPattern("ledger: [^;]* read " + (paymentCount + 1) + " rows of 2 tables")
+        .containsPattern("receipts: [^;]* read " + paymentCount + " rows of 1 tables");
+
+    backup.runCommand("wait", "--token", laterToken);
     Path promoted = directory.resolve("promoted");
-    backup.runCommand("promote", "--output", promoted);
-    assertThat(countItems(promoted)).isEqualTo(new ItemCounts(paymentCount, paymentCount));
+    backup.runCommand("promote", "--cut", firstEpoch, "--output", promoted);
+    assertThat(countItems(promoted)).isEqualTo(new ItemCounts(10, 10));
+    assertThatThrownBy(() -> backup.runCommand("wait", "--token", laterToken))
+        .hasMessageContaining("ended the timeline at cut " + firstEpoch);
   }
 
   /** The receipts' agent proposes its marker before some payments, and the ledger's after them. */

@@ -37,7 +37,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Backs up a bucket of receipts and a PostgreSQL ledger, whose rows follow their receipts. The
- * client's journal lags by seconds, so a recent row has its receipt only if the cut was extended.
+ * client sends no journal entry, and an agent lists only at its start. So a later row has its
+ * receipt only if the cut was extended.
  */
 class S3BackupTest {
   private static final String BUCKET = "receipts";
@@ -65,7 +66,15 @@ class S3BackupTest {
     startServers();
     try (S3Tracker tracker =
             new S3Tracker(
-                Map.of("bootstrap.servers", kafka.getBootstrapServers(), "linger.ms", 5000),
+                Map.of(
+                    "bootstrap.servers",
+                    kafka.getBootstrapServers(),
+                    "linger.ms",
+                    3_600_000,
+                    "delivery.timeout.ms",
+                    7_200_000,
+                    "batch.size",
+                    1 << 20),
                 Set.of(BUCKET),
                 () -> context);
         S3Client tracked = tracker.buildClient(s3.createClientBuilder());
@@ -88,24 +97,26 @@ class S3BackupTest {
     backup.startAgent("objects");
     awaitCutAfter(Instant.now());
     s3.restartServer();
-    putLargeObject("large/untracked");
     writePayments(10);
+    long restartEpoch = awaitCutAfter(Instant.now());
+
+    putLargeObject("large/untracked");
     long untrackedEpoch = awaitCutAfter(Instant.now());
+    backup.getAgent("objects").kill();
+    backup.startAgent("objects");
     backup.waitUntil("a listing has all objects", () -> readAllObjectsEpoch() >= untrackedEpoch);
-    long startEpoch = awaitCutAfter(Instant.now());
-    while (backup.runJsonCommand("cuts", "show", "latest").get("epoch").asLong()
-        < startEpoch + 20) {
-      writePayments(20);
-    }
-    long busyEpoch = backup.runJsonCommand("cuts", "show", "latest").get("epoch").asLong();
+    long listedEpoch = readAllObjectsEpoch();
+    writePayments(20);
     long lastEpoch = awaitCutAfter(Instant.now());
 
+    assertThat(readAllObjectsEpoch()).as("the last listing").isEqualTo(listedEpoch);
     JsonNode cuts = backup.runJsonCommand("cuts", "list");
     assertThat(cuts.get("breaks")).isEmpty();
     assertThat(cuts.get("restorable")).as("ranges of cuts").hasSize(1);
     assertThatThrownBy(() -> restoreCut(lastEpoch, BUCKET)).hasMessageContaining("production");
-    assertThat(restoreAndCountPayments((startEpoch + busyEpoch) / 2)).isGreaterThanOrEqualTo(30);
-    assertThat(restoreAndCountPayments(lastEpoch)).isEqualTo(paymentCount);
+    assertThat(restoreAndCountPayments(restartEpoch, "large/seeded")).isEqualTo(30);
+    assertThat(restoreAndCountPayments(lastEpoch, "large/seeded", "large/untracked"))
+        .isEqualTo(paymentCount);
   }
 
   private void startServers() throws Exception {
@@ -161,7 +172,7 @@ class S3BackupTest {
     return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
   }
 
-  private int restoreAndCountPayments(long epoch) throws Exception {
+  private int restoreAndCountPayments(long epoch, String... largeKeys) throws Exception {
     String bucket = "restored-" + epoch;
     s3.createVersionedBucket(bucket);
     Path output = restoreCut(epoch, bucket);
@@ -181,7 +192,7 @@ class S3BackupTest {
     assertThat(keys)
         .containsAll(IntStream.rangeClosed(1, rowCount).mapToObj(id -> "receipt/" + id).toList())
         .hasSizeLessThanOrEqualTo(rowCount + 1);
-    for (String key : List.of("large/seeded", "large/untracked")) {
+    for (String key : largeKeys) {
       var object = plainClient.getObjectAsBytes(request -> request.bucket(bucket).key(key));
       assertThat(object.asByteArray()).isEqualTo(largeContent);
       assertThat(object.response().contentType()).isEqualTo("application/pdf");
@@ -208,7 +219,7 @@ class S3BackupTest {
     region = "%s"
     credentials_file = "credentials"
     journal_servers = ["%s"]
-    listing_interval_s = 4
+    listing_interval_s = 3600
     """
         .formatted(
             s3.getEndpoint().getHost(),

@@ -8,6 +8,7 @@ import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.kafkaclient.KafkaDependencies;
 import io.crosscut.kafkaclient.TrackedProducer;
 import io.crosscut.platform.ResourceStack;
+import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.postgresclient.TrackingDataSource;
 import io.crosscut.s3client.BucketNames;
 import io.crosscut.s3client.S3Tracker;
@@ -26,6 +27,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -74,9 +76,10 @@ class ThreeServiceTest {
   }
 
   @Test
-  void cutsAreClosedThroughTheLossOfAnAgentAndOfTheLeader() throws Exception {
+  void cutsAreClosedThroughTheLossOfAgentsAndOfTheLeader() throws Exception {
     startServers();
     List<Long> busyEpochs = new ArrayList<>();
+    long initialSeedingCount;
     try (S3Tracker tracker =
             new S3Tracker(
                 Map.of("bootstrap.servers", bus.getBootstrapServers()),
@@ -87,10 +90,13 @@ class ThreeServiceTest {
       List<Future<Void>> clients = new ArrayList<>();
       try {
         startBackupOnceTheLedgerIsSafe();
+        initialSeedingCount = countSeedings();
+        assertThat(initialSeedingCount).isPositive();
         for (int index = 0; index < CLIENT_COUNT; index++) {
           clients.add(executor.submit(() -> sendPayments(receipts)));
         }
         backup.waitUntil("a payment is complete", () -> paymentCount.get() > CLIENT_COUNT);
+        busyEpochs.add(takeCutAcrossTakeovers());
         busyEpochs.add(takeCutAcrossAgentRestart());
         busyEpochs.add(takeCutAcrossElection());
       } finally {
@@ -104,11 +110,45 @@ class ThreeServiceTest {
 
     JsonNode cuts = backup.runJsonCommand("cuts", "list");
     assertThat(cuts.get("breaks")).isEmpty();
+    assertThat(countSeedings()).as("seedings").isEqualTo(initialSeedingCount);
     assertThat(cuts.get("restorable")).as("ranges of cuts").hasSize(1);
     for (long epoch : busyEpochs) {
       assertThat(restoreAndCountMessages(epoch)).isBetween(1, paymentCount.get() - 1);
     }
     assertThat(restoreAndCountMessages(lastEpoch)).isEqualTo(paymentCount.get());
+    verifyDrills(lastEpoch);
+  }
+
+  private void verifyDrills(long epoch) throws Exception {
+    assertThat(backup.runDrill("--cut", epoch))
+        .contains("drill: PASSED", "`recovery`: PASSED", "were loaded into no server")
+        .contains(String.format(Locale.ROOT, "read %,d rows of 1 tables", paymentCount.get()))
+        .doesNotContain("Check `load`");
+
+    objects.createVersionedBucket("drilled");
+    Path destination = directory.resolve("drill.toml");
+    Files.writeString(destination, formatBucketTable("drilled") + KafkaBackupTest.formatTable(bus));
+    assertThatThrownBy(() -> backup.runDrill("--destination", destination))
+        .hasMessageContainingAll("exited with code 2", "production");
+
+    Files.writeString(
+        destination, formatBucketTable("drilled") + KafkaBackupTest.formatTable(destinationBus));
+    assertThat(backup.runDrill("--cut", epoch, "--destination", destination))
+        .contains("drill: PASSED", "`load`: PASSED", "`recovery`: PASSED");
+    assertThat(takeRestoredMessages()).hasSize(paymentCount.get());
+  }
+
+  private long countSeedings() throws IOException {
+    long count = 0;
+    for (String source : List.of("objects", "ledger", "bus")) {
+      for (String suffix : List.of(".log", ".1.log")) {
+        count +=
+            Files.readAllLines(directory.resolve("agent-" + source + suffix)).stream()
+                .filter(line -> line.contains("seeding a snapshot"))
+                .count();
+      }
+    }
+    return count;
   }
 
   private void startServers() throws Exception {
@@ -136,7 +176,7 @@ class ThreeServiceTest {
         formatBucketTable(BUCKET)
             + PostgresBackupTest.formatTable("ledger", ledger)
             + KafkaBackupTest.formatTable(bus);
-    backup = resources.add(new BackupCluster(directory, tables, "objects", "ledger", "bus"));
+    backup = resources.add(new BackupCluster(directory, tables, 2, "objects", "ledger", "bus"));
   }
 
   private void startBackupOnceTheLedgerIsSafe() throws Exception {
@@ -155,18 +195,76 @@ class ThreeServiceTest {
     backup.awaitNewCut();
   }
 
-  /** The queue's new agent proposes seconds of payments that the other proposals lack. */
+  /**
+   * The queue's new agents have no journal, and propose seconds of payments that the other
+   * proposals lack.
+   */
   private long takeCutAcrossAgentRestart() throws Exception {
     long savedEpoch = backup.awaitNewCut().get("epoch").asLong();
     backup.getAgent("bus").kill();
-    backup.startAgent("bus");
+    backup.getAgent("bus.1").kill();
+    for (String agent : List.of("bus", "bus.1")) {
+      new SystemDisk().deleteRecursively(directory.resolve("data/agent-" + agent));
+      backup.startAgent(agent);
+    }
     return findFirstCutAfter(savedEpoch, Instant.now());
+  }
+
+  /** Pauses the writer of each source, and later kills the agent that has replaced it. */
+  private long takeCutAcrossTakeovers() throws Exception {
+    List<String> firstWriters = awaitWriters();
+    long savedEpoch = backup.awaitNewCut().get("epoch").asLong();
+    for (String writer : firstWriters) {
+      backup.getAgent(writer).pause();
+    }
+    long epoch = findFirstCutAfter(savedEpoch, Instant.now());
+    backup.waitUntil(
+        "status names the paused agents", () -> listAgents("unreachable").equals(firstWriters));
+    for (String writer : firstWriters) {
+      backup.getAgent(writer).resume();
+    }
+    List<String> secondWriters = awaitWriters();
+    for (String writer : secondWriters) {
+      backup.getAgent(writer).kill();
+    }
+    backup.awaitNewCut();
+    for (String writer : secondWriters) {
+      backup.startAgent(writer);
+    }
+    var _ = awaitWriters();
+    return epoch;
+  }
+
+  /** Returns the writers, once each source also has a candidate. */
+  private List<String> awaitWriters() throws Exception {
+    List<String> writers = new ArrayList<>();
+    backup.waitUntil(
+        "each source has a writer and a candidate",
+        () -> {
+          writers.clear();
+          writers.addAll(listAgents("shipping"));
+          return writers.size() == 3 && listAgents("candidate").size() == 3;
+        });
+    return writers;
+  }
+
+  private List<String> listAgents(String state) throws IOException {
+    return backup
+        .runJsonCommand("status")
+        .get("nodes")
+        .valueStream()
+        .filter(node -> node.get("state").asString().equals(state))
+        .map(node -> node.get("name").asString())
+        .filter(name -> name.startsWith("agent-"))
+        .map(name -> name.substring("agent-".length()))
+        .toList();
   }
 
   private long takeCutAcrossElection() throws Exception {
     long savedEpoch = backup.awaitNewCut().get("epoch").asLong();
-    Matcher leader = LEADER.matcher(backup.runCommand("status"));
-    assertThat(leader.find()).isTrue();
+    Matcher leader = LEADER.matcher("");
+    backup.waitUntil(
+        "status names the leader", () -> leader.reset(backup.runCommand("status")).find());
     backup.getCoordinator(leader.group(1)).kill();
     return findFirstCutAfter(savedEpoch, Instant.now());
   }

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -37,6 +38,7 @@ public final class ServerProcess implements Closeable {
   private final String name;
   private final Process process;
   private final Path logFile;
+  private volatile boolean isKilled;
 
   private ServerProcess(String name, Process process, Path logFile) {
     this.name = name;
@@ -103,6 +105,14 @@ public final class ServerProcess implements Closeable {
     return process.isAlive();
   }
 
+  /** Describes the exit of a server that was not killed. */
+  public Optional<String> findCrash() {
+    return process.isAlive() || isKilled
+        ? Optional.empty()
+        : Optional.of(
+            "%s exited with code %d; see %s".formatted(name, process.exitValue(), logFile));
+  }
+
   public long getPid() {
     return process.pid();
   }
@@ -139,6 +149,7 @@ public final class ServerProcess implements Closeable {
 
   /** Sends SIGKILL to the server and its descendants, and waits for the server's exit. */
   public void kill() throws IOException {
+    isKilled = true;
     sendSignal("STOP");
     listProcessTree().reversed().forEach(ProcessHandle::destroyForcibly);
     if (!waitForExit(SIGNAL_TIMEOUT)) {
@@ -151,7 +162,8 @@ public final class ServerProcess implements Closeable {
     kill();
   }
 
-  private List<ProcessHandle> listProcessTree() {
+  /** Returns the server and then its descendants; nothing after its exit. */
+  public List<ProcessHandle> listProcessTree() {
     return process.isAlive()
         ? Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList()
         : List.of();

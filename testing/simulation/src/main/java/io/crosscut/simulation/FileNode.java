@@ -125,7 +125,9 @@ final class FileNode implements DiskNode {
   void flipBit(long offset) {
     faultOffsets.set((int) offset);
     visible.bytes[(int) offset] ^= 1;
-    durable.bytes[(int) offset] ^= 1;
+    if (offset < durable.size) {
+      durable.bytes[(int) offset] ^= 1;
+    }
   }
 
   void sync() {

@@ -36,6 +36,12 @@ public final class ModelState implements RecordSink, MutationVisitor {
     return List.copyOf(elements.values());
   }
 
+  public void applyElements(List<Element> records) throws IOException {
+    for (Element record : records) {
+      acceptRecord(record.streamIndex(), record.mutation().array(), 0, record.mutation().limit());
+    }
+  }
+
   @Override
   public void acceptRecord(int recordStreamIndex, byte[] bytes, int offset, int length)
       throws IOException {

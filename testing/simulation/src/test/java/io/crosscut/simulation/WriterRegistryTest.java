@@ -78,6 +78,7 @@ class WriterRegistryTest {
             false,
             null,
             null,
+            null,
             null);
     WriterClaim claim = new WriterClaim(candidate, 0, false, List.of(), List.of(), 0, List.of());
     simulation

@@ -25,6 +25,7 @@ class ArchitectureTest {
           Map.entry("client", List.of()),
           Map.entry("standinclient", List.of("client")),
           Map.entry("platform", List.of()),
+          Map.entry("servers", List.of("platform")),
           Map.entry("externalclient", List.of()),
           Map.entry("connector", List.of("platform", "externalclient")),
           Map.entry("protocol", List.of("platform", "connector", "externalclient")),
@@ -34,10 +35,12 @@ class ArchitectureTest {
               "coordinator",
               List.of("platform", "connector", "protocol", "consensus", "externalclient")),
           Map.entry("agent", List.of("platform", "connector", "protocol", "externalclient")),
-          Map.entry("admin", List.of("platform", "connector", "protocol", "client")),
+          Map.entry(
+              "admin", List.of("platform", "connector", "protocol", "client", "externalclient")),
           Map.entry(
               "standby",
               List.of("platform", "connector", "protocol", "consensus", "admin", "client")),
+          Map.entry("archive", List.of("platform", "connector", "protocol", "admin")),
           Map.entry("monitor", List.of("platform", "connector", "protocol", "admin")),
           Map.entry(
               "standin", List.of("platform", "connector", "protocol", "client", "standinclient")),
@@ -51,7 +54,9 @@ class ArchitectureTest {
                   "protocol",
                   "admin",
                   "agent",
+                  "archive",
                   "cli",
+                  "servers",
                   "client",
                   "standinclient",
                   "standin")),
@@ -64,7 +69,9 @@ class ArchitectureTest {
                   "coordinator",
                   "agent",
                   "standby",
+                  "archive",
                   "monitor",
+                  "archive",
                   "admin",
                   "restore",
                   "audit",
@@ -95,7 +102,9 @@ class ArchitectureTest {
   @Test
   void productModulesDependOnTheRigOnlyInTests() throws Exception {
     for (String group : List.of("server", "tools", "connectors")) {
-      for (File module : requireNonNull(new File("../..", group).listFiles(File::isDirectory))) {
+      for (File module :
+          requireNonNull(
+              new File("../..", group).listFiles(file -> new File(file, "pom.xml").exists()))) {
         assertThat(
                 XPathFactory.newInstance()
                     .newXPath()

@@ -17,7 +17,7 @@ class DocumentedProceduresTest {
   @Test
   void replacementOfAStandbyChangesItsWaitAddress() throws IOException {
     String section =
-        Stream.of(Files.readString(Path.of("../../docs/topology.md")).split("\n## ", -1))
+        Stream.of(Files.readString(Path.of("../../docs/guides/topology.md")).split("\n## ", -1))
             .filter(text -> text.startsWith("Replacing a standby"))
             .findFirst()
             .orElseThrow();
@@ -29,7 +29,7 @@ class DocumentedProceduresTest {
 
   @Test
   void clientManualNamesExistingArtifactsAndClasses() throws Exception {
-    String manual = Files.readString(Path.of("../../docs/client.md"));
+    String manual = Files.readString(Path.of("../../docs/guides/client.md"));
     StringBuilder modulePoms = new StringBuilder();
     for (String module :
         findMatches("(?<=<module>)[^<]+", Files.readString(Path.of("../../pom.xml")))) {

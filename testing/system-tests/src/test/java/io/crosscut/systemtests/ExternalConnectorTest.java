@@ -120,7 +120,12 @@ class ExternalConnectorTest {
     awaitSavedLines(3);
 
     Path restored = directory.resolve("restored");
-    runCommand("restore", "--cut", "latest", "--output", restored, "--read-back").requireSuccess();
+    assertThat(
+            runCommand("restore", "--cut", "latest", "--output", restored, "--read-back", "--json")
+                .parseJson()
+                .required("last_untracked_epoch")
+                .asLong())
+        .isPositive();
     assertThat(restored.resolve("notes.txt")).hasContent("first\nsecond\nthird\n");
     assertThat(startCommand("dump", "--data", restored).awaitResult().errorOutput())
         .contains("[[text_log]] source, whose connector does not support 'dump'");
@@ -131,7 +136,9 @@ class ExternalConnectorTest {
             runCommand("drill", "--scratch", directory, "--max-age", "1h")
                 .requireSuccess()
                 .output())
-        .contains("3 lines in 2 streams have the cut's digest");
+        .contains(
+            "3 lines in 2 streams have the cut's digest",
+            "Untracked writes: the last are from cut");
 
     // The warm copy must replace what it has with the base of the new generation.
     Path promoted = directory.resolve("promoted");
@@ -146,7 +153,10 @@ class ExternalConnectorTest {
     awaitSavedLines(4);
     assertThat(runCommand("promote", "--planned", "--output", promoted).errorOutput())
         .contains("the connector of source 'notes' cannot stop its writes");
-    runCommand("promote", "--output", promoted).requireSuccess();
+    assertThat(runCommand("promote", "--dry-run", "--output", promoted).output())
+        .contains("the cut has untracked writes");
+    assertThat(runCommand("promote", "--output", promoted).requireSuccess().output())
+        .contains("the cut has untracked writes");
     assertThat(promoted.resolve("notes.txt")).hasContent("first\nsecond\nthird\nfourth\n");
 
     appendLine("stranded");

@@ -10,6 +10,7 @@ import io.crosscut.restore.directory.RecoveryListener;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.function.UnaryOperator;
 
 /** The drill's writer, with a fault before and after the completion of the copy. */
@@ -26,21 +27,22 @@ final class FaultyCopyWriter implements CopyWriter {
 
   FaultyCopyWriter(
       ClusterConfig production, CatalogClient catalog, Fault faultBefore, Fault faultAfter) {
-    writer = new ColdCopyWriter(production, catalog, new NoOpListener());
+    writer = new ColdCopyWriter(production, catalog, null, new NoOpListener());
     this.faultBefore = faultBefore;
     this.faultAfter = faultAfter;
   }
 
   @Override
-  public AppliedCut writeCut(long epoch, Path directory) throws IOException {
-    return writer.writeCut(epoch, directory);
+  public AppliedCut writeCut(long epoch, Path directory, boolean readsBack) throws IOException {
+    return writer.writeCut(epoch, directory, readsBack);
   }
 
   @Override
-  public void completeCopy(Path directory, UnaryOperator<ClusterConfig> configEditor)
+  public void completeCopy(
+      Path directory, Instant endedAt, UnaryOperator<ClusterConfig> configEditor)
       throws IOException {
     faultBefore.applyTo(directory);
-    writer.completeCopy(directory, configEditor);
+    writer.completeCopy(directory, endedAt, configEditor);
     faultAfter.applyTo(directory);
   }
 

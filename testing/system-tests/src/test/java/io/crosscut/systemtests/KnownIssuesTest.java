@@ -19,7 +19,7 @@ class KnownIssuesTest {
   private static final Pattern ANNOTATION = Pattern.compile("@KnownBug\\(\\s*ids =[^=]*");
 
   @Test
-  void readmeListsExactlyTheBugsWithAnExpectedFailure() throws IOException {
+  void pageListsExactlyTheBugsWithAnExpectedFailure() throws IOException {
     Set<String> testedIds = new TreeSet<>();
     for (String name : List.of("client", "connectors", "server", "testing", "tools")) {
       // Bounded, because other modules may be writing to their output directories.
@@ -33,11 +33,8 @@ class KnownIssuesTest {
         }
       }
     }
-    String readme = Files.readString(ROOT.resolve("README.md"));
-    assertThat(
-            findIds(
-                readme.substring(
-                    readme.indexOf("## Known issues"), readme.indexOf("### Without a test"))))
+    String page = Files.readString(ROOT.resolve("docs/known-issues.md"));
+    assertThat(findIds(page.substring(0, page.indexOf("## Without a test"))))
         .containsExactlyInAnyOrderElementsOf(testedIds);
   }
 

@@ -49,6 +49,7 @@ class LifeCycleTest extends ClusterTestBase {
   private StandinConfig objectStore;
   private long heldEpoch;
   private String heldDigest;
+  private SequenceId heldLayer;
 
   @BeforeAll
   void startServicesWithoutBackup(@TempDir Path temporaryDirectory) throws Exception {
@@ -70,6 +71,7 @@ class LifeCycleTest extends ClusterTestBase {
                 null,
                 (double) DISK_LIMIT_BYTES,
                 (double) BACKLOG_LIMIT_BYTES,
+                null,
                 null,
                 null,
                 null),
@@ -196,7 +198,8 @@ class LifeCycleTest extends ClusterTestBase {
   @Order(6)
   void savesNoCutAfterALostDiskUntilTheOperatorReseeds() throws Exception {
     wipeAgent(listNodesNamed(objectStore.name()));
-    waitUntil("the break is committed", () -> !catalog.readRestorableCuts().breaks().isEmpty());
+    // The agent's claim already flags cuts, seconds before its election lets it report the break.
+    waitUntil("the break is committed", () -> getHistory(objectStore).isCurrentGenerationBroken());
     long savedEpoch = catalog.getStatus().savedEpoch();
     Result switchover =
         runCommand("promote", "--planned", "--output", directory.resolve("planned"));
@@ -210,7 +213,7 @@ class LifeCycleTest extends ClusterTestBase {
     assertThat(status.required("blocking_streams").toString())
         .contains("crosscut reseed --source " + objectStore.name());
 
-    runCommand("reseed", "--source", objectStore.name()).requireSuccess();
+    runCommand("reseed", "--accept-empty", "--source", objectStore.name()).requireSuccess();
     awaitEarlierWrites();
     JsonNode breaks = restoreAndVerify("latest", "--accept-flagged").required("breaks");
     assertThat(breaks).hasSize(1);
@@ -321,15 +324,26 @@ class LifeCycleTest extends ClusterTestBase {
     return listHeldSegments(standbyIndex).getFirst();
   }
 
-  /** Lists the segments of the object store's base at the held cut, oldest first. */
+  /**
+   * Lists the segments of the first layer of the object store's base at the held cut, oldest first.
+   */
   private List<Path> listHeldSegments(int standbyIndex) throws IOException {
-    SequenceId base = getHistory(objectStore).getSequenceAt(heldEpoch).getBaseAt(heldEpoch);
+    if (heldLayer == null) {
+      heldLayer =
+          catalog.planRestore(heldEpoch).sources().stream()
+              .filter(plan -> plan.source().name().equals(objectStore.name()))
+              .findFirst()
+              .orElseThrow()
+              .ranges()
+              .getFirst()
+              .sequence();
+    }
     return listSegments(
             cluster
                 .listNodes(Role.STANDBY)
                 .get(standbyIndex)
                 .dataDirectory()
-                .resolve("bases/" + base))
+                .resolve("bases/" + heldLayer))
         .sorted()
         .map(File::toPath)
         .toList();

@@ -12,6 +12,7 @@ import io.crosscut.bench.link.LinkClient;
 import io.crosscut.bench.link.LinkRequest;
 import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.bench.local.TcpSockets;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.standin.StandinConfig;
@@ -63,6 +64,17 @@ class LocalClusterTest {
     assertThat(listProcessesUsing(directory).stream().map(ProcessHandle::pid))
         .containsExactlyInAnyOrderElementsOf(
             processes.valueStream().map(process -> process.path("pid").asLong()).toList());
+    waitUntil(
+        "every node and spare is listed with its own HTTP address",
+        () ->
+            runCommand("local", "ps", "--dir", directory, "--json")
+                    .parseJson()
+                    .valueStream()
+                    .map(process -> process.path("http_address"))
+                    .filter(JsonNode::isString)
+                    .distinct()
+                    .count()
+                == 15);
 
     JsonNode load =
         runCommand("load", "--config", getConfigFile(), "--workload", workloadFile, "--json")
@@ -95,7 +107,7 @@ class LocalClusterTest {
                 config.listSources(StandinConfig.class).stream().map(node -> node.address().port()))
             .toList();
     for (JsonNode process : processes) {
-      Set<Integer> remotePorts = TcpConnections.listRemotePorts(process.path("pid").asLong());
+      Set<Integer> remotePorts = TcpSockets.listRemotePorts(process.path("pid").asLong());
       String role = process.path("role").asString();
       if (role.equals("standby")) {
         assertThat(remotePorts)

@@ -34,6 +34,15 @@ class MonitoringTest {
   private static final Path RULES_FILE = Path.of("../../packaging/prometheus/alerts.yml");
   private static final String METRIC_NAME = "crosscut_\\w+";
 
+  /** These need an archive, a follower or a bucket. {@code OptionalMetricsTest} checks them. */
+  private static final Set<String> OPTIONAL_METRICS =
+      Set.of(
+          "crosscut_archive_failing",
+          "crosscut_archived_epoch",
+          "crosscut_follower_epoch",
+          "crosscut_follower_lagging",
+          "crosscut_source_all_objects_age_seconds");
+
   @TempDir Path directory;
 
   @AutoClose
@@ -49,7 +58,8 @@ class MonitoringTest {
     assertThat(alerts)
         .isNotEmpty()
         .isEqualTo(
-            findMatches("(?<=## )Crosscut\\w+", Files.readString(Path.of("../../docs/runbook.md"))))
+            findMatches(
+                "(?<=## )Crosscut\\w+", Files.readString(Path.of("../../docs/guides/runbook.md"))))
         .isEqualTo(
             findMatches(
                 "Crosscut\\w+",
@@ -85,9 +95,13 @@ class MonitoringTest {
         metrics.append(text);
       }
     }
-    assertThat(findMatches("(?m)^" + METRIC_NAME, metrics))
+    Set<String> metricNames = findMatches("(?m)^" + METRIC_NAME, metrics);
+    assertThat(metricNames).doesNotContainAnyElementsOf(OPTIONAL_METRICS);
+    metricNames.addAll(OPTIONAL_METRICS);
+    assertThat(metricNames)
         .containsAll(findMatches(METRIC_NAME, Files.readString(RULES_FILE)))
-        .isEqualTo(findMatches(METRIC_NAME, Files.readString(Path.of("../../docs/monitoring.md"))));
+        .isEqualTo(
+            findMatches(METRIC_NAME, Files.readString(Path.of("../../docs/guides/monitoring.md"))));
     assertThat(findMatches("crosscut_agent_spare\\{.*} 1", metrics))
         .hasSameSizeAs(ConfigFiles.read(configFile).agents());
     assertThat(metrics)

@@ -3,6 +3,7 @@ package io.crosscut.systemtests;
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.ClusterStatus;
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.admin.process.Signal;
@@ -127,9 +128,9 @@ class OperatorCommandsTest extends ClusterTestBase {
     long lastFlaggedEpoch =
         runCommand("acknowledge").parseJson().required("last_flagged_epoch").asLong();
 
-    waitUntil(
-        "status shows no flag", () -> catalog.getStatus().restorable().firstFlaggedEpoch() == null);
-    CrosscutProcess.awaitSavedCut(catalog, lastFlaggedEpoch + 1);
+    ClusterStatus status = catalog.getStatus();
+    assertThat(status.savedEpoch()).isGreaterThan(lastFlaggedEpoch);
+    assertThat(status.restorable().firstFlaggedEpoch()).isNull();
     assertThat(planRestore(lastFlaggedEpoch).required("flagged").asBoolean()).isTrue();
     assertThat(planRestore(lastFlaggedEpoch + 1).required("breaks")).isEmpty();
     requireRefusalWithoutStandbys(lastFlaggedEpoch);
@@ -245,7 +246,6 @@ class OperatorCommandsTest extends ClusterTestBase {
    * last closed cut.
    */
   private long breakSource() throws Exception {
-    int breakCount = catalog.readRestorableCuts().breaks().size();
     AgentConfig agent = cluster.getConfig().findAgentOf(source).orElseThrow();
     CrosscutProcess.awaitSavedCut(catalog, writeRow());
     cluster.killNodes(listNodesNamed(agent.name()));
@@ -255,8 +255,15 @@ class OperatorCommandsTest extends ClusterTestBase {
     ClusterReadiness.startAndAwait(cluster, listNodesNamed(source));
     cluster.startNodes(listNodesNamed(agent.name()));
     waitUntil(
-        "the break is committed", () -> catalog.readRestorableCuts().breaks().size() > breakCount);
-    return catalog.readRestorableCuts().breaks().getLast().lastClosedEpoch();
+        "the break is committed",
+        () ->
+            catalog.getTopology().findSource(1, source).orElseThrow().isCurrentGenerationBroken());
+    // Until then, the agent's claim can add a flag that is from a copy.
+    return catalog.readRestorableCuts().breaks().stream()
+        .filter(loss -> !loss.isFromCopy())
+        .toList()
+        .getLast()
+        .lastClosedEpoch();
   }
 
   private void reseedSource() throws Exception {

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Follows docs/failover.md on real processes. */
+/** Follows docs/guides/failover.md on real processes. */
 @Timeout(value = 15, unit = MINUTES)
 class PromoteTest {
   private static final String OLD_PRIMARY_KEY = "written-after-the-fence";
@@ -78,6 +78,11 @@ class PromoteTest {
     long heldEpoch = writeAndSaveRound(0);
     runCommand("cuts", "hold", heldEpoch).requireSuccess();
     String heldDigest = restoreDigest(heldEpoch, "held-before");
+    JsonNode plan =
+        runCommand("promote", "--dry-run", "--output", followedDirectories.getFirst()).parseJson();
+    assertThat(plan.required("epoch").asLong()).isGreaterThanOrEqualTo(heldEpoch);
+    assertThat(followers).allMatch(follower -> follower.getHandle().isAlive());
+
     cancelSwitchoverByTimeout();
     long announcedEpoch = writeAndSaveRound(1);
 

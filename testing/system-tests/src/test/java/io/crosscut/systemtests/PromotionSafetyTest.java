@@ -167,7 +167,7 @@ class PromotionSafetyTest {
     ClusterReadiness.startAndAwait(cluster, cluster.listNodes(Role.STANDIN));
     cluster.startNodes(cluster.listNodes(Role.AGENT));
     waitUntil("the source is diverged", () -> readState().equals("diverged"));
-    runCommand("reseed", "--source", SOURCE).requireSuccess();
+    runCommand("reseed", "--accept-empty", "--source", SOURCE).requireSuccess();
     saveObject("after-the-loss");
     assertThat(
             promoteTo(warmDirectory, "--accept-flagged")

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Runs {@code stranded} after a failover, as docs/failover.md describes under "Reconcile". */
+/**
+ * Runs {@code stranded} after a failover, as docs/guides/failover.md describes under "Reconcile".
+ */
 class ReconciliationTest extends OperatorTestBase {
   @Test
   void diskFromBeforeTheReportedEndOfTheLogGivesAnIncompleteList() throws Exception {

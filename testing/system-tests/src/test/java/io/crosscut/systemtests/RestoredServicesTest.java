@@ -98,6 +98,8 @@ class RestoredServicesTest extends OperatorTestBase {
       assertThat(runCommand("status").output())
           .as("status while the follower is stopped")
           .contains(directory.resolve("warm").toString());
+      assertThat(runCommand("status").parseJson().required("state").asString())
+          .isNotEqualTo("healthy");
     } finally {
       follower.getHandle().destroyForcibly();
     }
@@ -124,7 +126,7 @@ class RestoredServicesTest extends OperatorTestBase {
         new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()))) {
       assertThat(client.getDatabase().get("payment").join()).isPresent();
     }
-    assertThat(Path.of("../../docs/damage.md"))
+    assertThat(Path.of("../../docs/guides/damage.md"))
         .content()
         .contains("one service cannot be restored into production");
   }

@@ -111,7 +111,10 @@ class SourceHostTest extends ClusterTestBase {
       assertThatThrownBy(other.getDatabase().put(0, "new", new byte[1])::join)
           .hasMessageContaining("crosscut reseed");
     }
-    runCommand("reseed", "--source", database.name()).requireSuccess();
+    Result refusal = runCommand("reseed", "--timeout=3m", "--source", database.name());
+    assertThat(refusal.exitCode()).isEqualTo(2);
+    assertThat(refusal.errorOutput()).contains("is empty", "crosscut restore --source");
+    runCommand("reseed", "--accept-empty", "--source", database.name()).requireSuccess();
     assertRowIsSaved("after the reseeding");
     assertThat(client.getDatabase().get(0, "lost").join()).isEmpty();
   }

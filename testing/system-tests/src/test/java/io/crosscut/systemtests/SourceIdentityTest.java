@@ -113,7 +113,15 @@ class SourceIdentityTest extends ClusterTestBase {
       assertThat(served.getDatabase().get(0, "ledger-row").join()).isPresent();
     }
     long reseedEpoch =
-        runCommand(promoted, "reseed", "--source", database.name(), "--timeout", "2m", "--json")
+        runCommand(
+                promoted,
+                "reseed",
+                "--accept-empty",
+                "--source",
+                database.name(),
+                "--timeout",
+                "2m",
+                "--json")
             .parseJson()
             .path("topology_epoch")
             .asLong();

@@ -9,6 +9,7 @@ import io.crosscut.audit.stranded.FinalCut;
 import io.crosscut.audit.stranded.StrandedLister;
 import io.crosscut.audit.stranded.StrandedReport;
 import io.crosscut.bench.local.Directories;
+import io.crosscut.connector.audit.StrandedWriteReader.DroppedRecords;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Clock;
@@ -70,6 +71,7 @@ class StrandedWritesTest {
   private StandinClient client;
   private long finalEpoch = 1;
   private Topology topology;
+  private DroppedRecords droppedRecords = DroppedRecords.NONE;
 
   @BeforeEach
   void startServers() throws IOException {
@@ -192,6 +194,12 @@ class StrandedWritesTest {
             "none aborted/1 aborted aborted",
             "none undecided/1 undecided absent")
         .noneMatch(text -> text.contains("untouched"));
+
+    droppedRecords = (_, _) -> false;
+    assertThat(writeListing("expired-rewind").formatText()).contains("have expired", "INCOMPLETE");
+    assertThat(formatFields(readLines("expired-rewind"), "/effect", "/key"))
+        .contains("unknown decided-in-cut/1", "lost decided-later/1");
+    droppedRecords = DroppedRecords.NONE;
 
     Files.move(directory.resolve("data/db-1"), directory.resolve("db-1"));
     assertThat(writeListing("first-host").complete()).isFalse();
@@ -396,7 +404,7 @@ class StrandedWritesTest {
     for (String mergedName : mergedNames) {
       lister.mergeListing(directory.resolve(mergedName));
     }
-    return lister.writeListing(directory.resolve(name));
+    return lister.writeListing(directory.resolve(name), droppedRecords);
   }
 
   private void assertIncomplete(String expectedProblem) throws IOException {

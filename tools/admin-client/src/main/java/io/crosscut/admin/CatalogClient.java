@@ -14,6 +14,8 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.AuditEntries;
+import io.crosscut.protocol.message.CatalogProtocol.DeclareRead;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadTopology;
@@ -21,35 +23,37 @@ import io.crosscut.protocol.message.CatalogProtocol.StoredTopology;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.metrics.AgeHistory;
 import io.crosscut.protocol.tls.Credentials;
-import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Placement;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyVersion;
 import io.crosscut.protocol.transport.SystemEventLoop;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Reads saved cuts and status from the standbys alone. Its methods block and are thread-safe. */
-public final class CatalogClient implements Closeable {
+/**
+ * Reads saved cuts and status from the standbys, and from the configured archive. Its methods block
+ * and are thread-safe.
+ */
+public final class CatalogClient implements CutCatalog {
 
   private static final Duration SLOW_NODE_TIMEOUT = Duration.ofMillis(500);
 
   private static final Duration LOCAL_REPORT_TIMEOUT = Duration.ofSeconds(10);
-
-  private static final int MAX_EXPIRY_ATTEMPT_COUNT = 20;
+  private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(10);
 
   private final Credentials credentials;
   private final SystemEventLoop loop;
@@ -66,6 +70,14 @@ public final class CatalogClient implements Closeable {
   private volatile boolean acceptsLastStandby;
   private volatile Optional<NodeReport> droppedCutReport = Optional.empty();
   private volatile Topology topology = Topology.NONE;
+  private final ArchiveProvider.@Nullable Reader archive;
+  private final HistoryReader tieredReader;
+  private volatile boolean offersArchivedCuts;
+
+  /** The cuts that only {@link #archive} had at the last reading. */
+  private volatile IntervalSet archivedEpochs = IntervalSet.EMPTY;
+
+  private volatile boolean isPlanArchived;
 
   public CatalogClient(ClusterConfig config) {
     this(config, config.standbys());
@@ -103,10 +115,24 @@ public final class CatalogClient implements Closeable {
     loop = new SystemEventLoop();
     platform = createPlatform(loop);
     watermarkReader = getReader(ClusterConfig.CATALOG_GROUP);
+    router = new GroupRouter(this, standby -> List.of(getNode(standby)));
+    archive =
+        config.archive() == null
+            ? null
+            : ServiceLoader.load(ArchiveProvider.class, CatalogClient.class.getClassLoader())
+                .findFirst()
+                .orElseThrow()
+                .createReader(config.archive());
+    tieredReader = addArchiveTier(router);
     statusReader =
         new ClusterStatusReader(
-            config, hello.role(), clock, watermarkReader, this::getNodes, this::getTopology);
-    router = new GroupRouter(this, standby -> List.of(getNode(standby)));
+            config,
+            hello.role(),
+            clock,
+            watermarkReader,
+            this::getNodes,
+            this::getTopology,
+            router);
   }
 
   /** Also contacts the replica groups that {@code edited} adds, or gives other nodes. */
@@ -171,7 +197,7 @@ public final class CatalogClient implements Closeable {
     return eventLoop.createPlatform(clock, new SystemDisk(), credentials);
   }
 
-  /** See {@link WatermarkReader#getBackupId}. */
+  @Override
   public long getBackupId() {
     return backupId.get();
   }
@@ -303,80 +329,126 @@ public final class CatalogClient implements Closeable {
     return getTopology(readWatermark());
   }
 
+  @Override
   public RestorableCuts readRestorableCuts() throws IOException {
     Reading reading = readWatermark();
-    return RestorableCuts.create(reading, getTopology(reading));
-  }
-
-  /**
-   * Returns the present caveats of cut {@code epoch}, whose break may have been reported since it
-   * was planned. If no standby answers, returns {@code knownBreaks}, and that newer cuts may exist.
-   */
-  public CutCaveats readCaveats(long epoch, List<HistoryBreak> knownBreaks)
-      throws InterruptedIOException {
-    try {
-      CutCaveats caveats = readRestorableCuts().getCaveats(epoch);
-      // The last standby may not have heard of a break.
-      return caveats.newerCutsMayExist() && caveats.breaks().isEmpty()
-          ? CutCaveats.create(knownBreaks, caveats.alerts(), true)
-          : caveats;
-    } catch (InterruptedIOException e) {
-      throw e;
-    } catch (IOException _) {
-      return CutCaveats.create(knownBreaks, List.of(), true);
+    RestorableCuts cuts = RestorableCuts.create(reading, getTopology(reading));
+    if (offersArchivedCuts) {
+      cuts = cuts.addArchivedCuts();
+      archivedEpochs = cuts.archivedEpochs();
     }
-  }
-
-  /** Plans the restore of a cut, or throws a {@link UsageException} if it is not restorable. */
-  public RestorePlan planRestore(long epoch) throws IOException {
-    RestorableCuts cuts = readRestorableCuts();
-    cuts.requireRestorable(epoch);
-    return new CutReader(this, router, topology).planRestore(epoch, cuts.flags().listBreaks(epoch));
-  }
-
-  /**
-   * Returns the restorable cuts from {@code firstEpoch} to {@code lastEpoch}, which must be one.
-   */
-  public List<Cut> listCuts(long firstEpoch, long lastEpoch) throws IOException {
-    RestorableCuts cuts = readRestorableCuts();
-    cuts.requireRestorable(lastEpoch);
-    return listCuts(
-        cuts.getRestorableEpochs().intersect(IntervalSet.ofRange(firstEpoch, lastEpoch)));
-  }
-
-  /** Returns the cuts {@code epochs}, which {@link #readRestorableCuts} has shown as restorable. */
-  public List<Cut> listCuts(IntervalSet epochs) throws IOException {
-    List<Cut> cuts = new ArrayList<>();
-    visitCuts(epochs, cuts::add);
     return cuts;
   }
 
-  /** Acts like {@link #listCuts(IntervalSet)} without keeping the cuts in memory. */
-  public void visitCuts(IntervalSet epochs, Consumer<Cut> cutConsumer) throws IOException {
-    new CutReader(this, router, topology).readCuts(epochs, cutConsumer);
+  /** Makes this client also offer the cuts that only the archive has, if one is configured. */
+  public CatalogClient includeArchivedCuts() {
+    offersArchivedCuts = archive != null;
+    return this;
   }
 
-  /** Applies {@code reader} to the restorable cuts, and again if it fails while some expire. */
-  public <T> T readUnexpiredCuts(TaskScope.IoFunction<RestorableCuts, T> reader)
-      throws IOException {
+  HistoryReader addArchiveTier(HistoryReader standbys) {
+    return new TieredReader(standbys, archive);
+  }
+
+  @Override
+  public SavedHistory readHistory() throws IOException {
+    Reading reading = readWatermark();
+    return SavedHistory.create(reading, getTopology(reading));
+  }
+
+  @Override
+  public long findAnnouncedEpoch() throws IOException {
+    return readWatermark().findAnnouncedEpoch();
+  }
+
+  @Override
+  public RestorePlan planRestore(long epoch) throws IOException {
     RestorableCuts cuts = readRestorableCuts();
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        return reader.apply(cuts);
-      } catch (DataUnavailableException e) {
-        IntervalSet epochs = cuts.getRestorableEpochs();
-        cuts = readRestorableCuts();
-        if (attemptCount == MAX_EXPIRY_ATTEMPT_COUNT
-            || epochs.subtract(cuts.getRestorableEpochs()).isEmpty()) {
-          throw e;
-        }
+    cuts.requireRestorable(epoch);
+    boolean isArchived = cuts.archivedEpochs().contains(epoch);
+    if (!isArchived) {
+      requireKnownGroups(epoch);
+    }
+    RestorePlan plan =
+        new CutReader(selectReader(isArchived), topology)
+            .planRestore(epoch, cuts.flags().listBreaks(epoch));
+    isPlanArchived = isArchived;
+    return plan;
+  }
+
+  private void requireKnownGroups(long epoch) {
+    for (SourceHistory source : topology.listSourcesAt(epoch)) {
+      if (source.placement().assignments().stream()
+          .allMatch(assignment -> listStandbys(assignment.group()).isEmpty())) {
+        throw new UsageException(
+            "source "
+                + source.getName()
+                + " cannot be read: "
+                + describeUnknownGroup(source.placement().getGroupAt(epoch)));
       }
     }
   }
 
-  /** Returns a cut, or throws a {@link UsageException} if it is not restorable. */
-  public Cut readCut(long epoch) throws IOException {
-    return listCuts(epoch, epoch).getFirst();
+  @Override
+  public void visitCuts(IntervalSet epochs, Consumer<Cut> cutConsumer) throws IOException {
+    IntervalSet archived = archivedEpochs;
+    for (IntervalSet remaining = epochs; !remaining.isEmpty(); ) {
+      long firstEpoch = remaining.findFirstPresent(0);
+      boolean isArchived = archived.contains(firstEpoch);
+      IntervalSet range =
+          IntervalSet.ofRange(
+              firstEpoch,
+              (isArchived
+                      ? archived.findFirstAbsent(firstEpoch)
+                      : archived.findFirstPresent(firstEpoch))
+                  - 1);
+      new CutReader(selectReader(isArchived), topology)
+          .readCuts(remaining.intersect(range), cutConsumer);
+      remaining = remaining.subtract(range);
+    }
+  }
+
+  @Override
+  public IntervalSet selectCutsToScan(IntervalSet epochs, Instant limit) throws IOException {
+    return selectReader(!epochs.intersect(archivedEpochs).isEmpty())
+        .selectCutsToScan(epochs, limit);
+  }
+
+  private HistoryReader selectReader(boolean isArchived) {
+    return isArchived ? requireNonNull(archive) : tieredReader;
+  }
+
+  /** Returns the archive if the latest plan reads it. */
+  Optional<DeltaReader> findPlannedArchive() {
+    return Optional.ofNullable(isPlanArchived ? archive : null);
+  }
+
+  /** Returns after the first answer. Without one, a standby records the read when it serves it. */
+  @Override
+  public void declareRead(String action, String detail) throws IOException {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> answers =
+        getNodes().stream()
+            .map(
+                node ->
+                    node.sendQuery(
+                            new DeclareRead(action, detail),
+                            AuditEntries.class,
+                            DECLARATION_TIMEOUT)
+                        .thenApply(_ -> result.complete(null)))
+            .toList();
+    var _ = Futures.collectResults(answers).handle((_, _) -> result.complete(null));
+    Futures.awaitResult(result);
+  }
+
+  /** Returns the union of the audit logs of the catalog's standbys that answer. */
+  public AuditReading readAuditLog() throws IOException {
+    return AuditReading.readFrom(watermarkReader.getNodes());
+  }
+
+  @Override
+  public DeltaClient openDeltaClient() {
+    return new DeltaClient(this);
   }
 
   /** Fetches the topology if a report shows a newer one than the cached one. */
@@ -407,14 +479,18 @@ public final class CatalogClient implements Closeable {
   }
 
   /**
-   * Returns a reader that shares this client's connections. Bulk reads need a {@link DeltaClient}.
+   * Returns a reader of the standbys' cuts that shares this client's connections. Bulk reads need a
+   * {@link DeltaClient}.
    */
-  public DeltaReader getDeltaReader() {
-    return router;
+  public HistoryReader getDeltaReader() {
+    return tieredReader;
   }
 
   @Override
   public void close() {
     loop.close();
+    if (archive != null) {
+      archive.close();
+    }
   }
 }

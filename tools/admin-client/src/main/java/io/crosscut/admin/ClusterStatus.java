@@ -3,8 +3,11 @@ package io.crosscut.admin;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.ArchiveConfig;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.ArchiveState;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.StorageReport;
 import io.crosscut.protocol.message.LostCuts;
@@ -51,13 +54,18 @@ public record ClusterStatus(
     RestorableRange restorable,
     RetentionStatus retention,
     List<FailedProcess> failedProcesses,
-    List<LaggingFollower> laggingFollowers,
+    List<FollowerStatus> followers,
     UntrackedStatus untracked) {
   /** The JSON of an earlier release lacks the last three fields. */
   public ClusterStatus {
     failedProcesses = Objects.requireNonNullElse(failedProcesses, List.of());
-    laggingFollowers = Objects.requireNonNullElse(laggingFollowers, List.of());
+    followers = Objects.requireNonNullElse(followers, List.of());
     untracked = Objects.requireNonNullElse(untracked, UntrackedStatus.NONE);
+  }
+
+  @JsonProperty(value = "lagging_followers", access = JsonProperty.Access.READ_ONLY)
+  public List<FollowerStatus> listLaggingFollowers() {
+    return followers.stream().filter(FollowerStatus::lagging).toList();
   }
 
   /**
@@ -66,11 +74,29 @@ public record ClusterStatus(
    * @param cutCount the restorable cuts that add such a write
    * @param newestEpoch the newest cut that has added one, restorable or not; null if there is none
    * @param writeCounts by source, those since its last seeding, if its agent reports any
+   * @param itemAges one for each source that finds untracked items only by listing them
    */
   public record UntrackedStatus(
-      long cutCount, @Nullable Long newestEpoch, Map<String, Long> writeCounts) {
-    public static final UntrackedStatus NONE = new UntrackedStatus(0, null, Map.of());
+      long cutCount,
+      @Nullable Long newestEpoch,
+      Map<String, Long> writeCounts,
+      List<ItemAge> itemAges) {
+    public static final UntrackedStatus NONE = new UntrackedStatus(0, null, Map.of(), List.of());
+
+    /** The JSON of an earlier release lacks {@code itemAges}. */
+    public UntrackedStatus {
+      itemAges = Objects.requireNonNullElse(itemAges, List.of());
+    }
   }
+
+  /**
+   * The second age of a bucket: the newest cut has all its objects, also the untracked ones, that
+   * were acknowledged before {@code epoch} ended.
+   *
+   * @param epoch null if the standbys have not answered
+   * @param ageMs an upper bound on the time since then; null if nothing proves one
+   */
+  public record ItemAge(String source, @Nullable Long epoch, @Nullable Long ageMs) {}
 
   /** The service of the source {@code name}, or the spare of the agent {@code name}. */
   public record FailedProcess(Kind kind, String name) {
@@ -83,8 +109,13 @@ public record ClusterStatus(
     }
   }
 
-  /** The warm copy at {@code location}, a host and directory, has last leased cut {@code epoch}. */
-  public record LaggingFollower(String location, long epoch) {}
+  /**
+   * The warm copy at {@code location}, a host and directory.
+   *
+   * @param epoch the last cut that its follower has reported as applied
+   * @param lagging whether that cut is over 5 s behind, as it is once the follower has stopped
+   */
+  public record FollowerStatus(String location, long epoch, boolean lagging) {}
 
   /** The summary of a status, from best to worst. */
   public enum State {
@@ -92,8 +123,8 @@ public record ClusterStatus(
     @JsonProperty("healthy")
     HEALTHY,
     /**
-     * The newest cut is under one second old, but a node is down or catching up, or a copy of a
-     * source is running.
+     * The newest cut is under one second old, but a node or a follower is down or catching up, a
+     * copy of a source is running, or new cuts are flagged.
      */
     @JsonProperty("degraded")
     DEGRADED,
@@ -165,6 +196,7 @@ public record ClusterStatus(
    * @param backlogMs the duration of the ended epochs that the agent has yet to send; null if it
    *     does not report
    * @param blocking whether its streams are among the blocking ones
+   * @param empty whether a diverged source has no data; null if it is not diverged, or unknown
    * @param refusedCopies the clones and second agents that are running
    */
   public record SourceStatus(
@@ -177,6 +209,7 @@ public record ClusterStatus(
       long sentBytesPerS,
       boolean blocking,
       boolean diverged,
+      @Nullable Boolean empty,
       List<RefusedCopy> refusedCopies,
       List<String> streams) {
     /** The JSON of version 1.0.0 has no {@code refused_copies}. */
@@ -194,9 +227,19 @@ public record ClusterStatus(
    * @param sentBytesPerS the compressed payload of all agents over the last few seconds
    * @param capacityBytesPerS known only for an emulated link
    * @param backlogMs the greatest backlog of a source; null while that of any source is unknown
+   * @param sourcesInStandbyRegion the sources whose round trip to a standby is too short for a link
+   *     between regions
    */
   public record LinkUse(
-      long sentBytesPerS, @Nullable Long capacityBytesPerS, @Nullable Long backlogMs) {}
+      long sentBytesPerS,
+      @Nullable Long capacityBytesPerS,
+      @Nullable Long backlogMs,
+      List<String> sourcesInStandbyRegion) {
+    /** The JSON of an earlier release lacks the last field. */
+    public LinkUse {
+      sourcesInStandbyRegion = Objects.requireNonNullElse(sourcesInStandbyRegion, List.of());
+    }
+  }
 
   /** Saved cuts of whose {@code source} no reachable standby has an intact copy. */
   public record LostRange(String source, long first, long last) {}
@@ -231,15 +274,52 @@ public record ClusterStatus(
    * @param effectiveS null until the catalog has had a leader
    * @param pendingS the value in the reader's configuration, if that is not in effect
    * @param provisionalHold the cut that is held while a source may have an unreported break
+   * @param archive null without one
    */
   public record RetentionStatus(
-      @Nullable Double effectiveS, @Nullable Double pendingS, @Nullable Long provisionalHold) {
-    static RetentionStatus create(Retention.Policy policy, Duration configured) {
+      @Nullable Double effectiveS,
+      @Nullable Double pendingS,
+      @Nullable Long provisionalHold,
+      @Nullable ArchiveStatus archive) {
+    static RetentionStatus create(Retention retention, ClusterConfig config) {
+      Retention.Policy policy = retention.getPolicy();
+      Duration configured = config.getRetention();
       long periodMs = policy.periodMs();
       return new RetentionStatus(
           periodMs == 0 ? null : periodMs / 1e3,
           periodMs == configured.toMillis() ? null : configured.toMillis() / 1e3,
-          policy.provisionalEpoch() == 0 ? null : policy.provisionalEpoch());
+          policy.provisionalEpoch() == 0 ? null : policy.provisionalEpoch(),
+          ArchiveStatus.create(retention, config.archive()));
+    }
+  }
+
+  /**
+   * The archive, as the catalog knows it.
+   *
+   * @param pendingS as in {@link RetentionStatus}
+   * @param firstEpoch the oldest archived cut that needs no hold; 0 without one, like {@code
+   *     lastEpoch}
+   * @param alert why cuts are not being archived
+   */
+  public record ArchiveStatus(
+      double effectiveS,
+      @Nullable Double pendingS,
+      long firstEpoch,
+      long lastEpoch,
+      @Nullable String alert) {
+    static @Nullable ArchiveStatus create(Retention retention, @Nullable ArchiveConfig config) {
+      ArchiveState archive = retention.getPolicy().archive();
+      if (archive == null) {
+        return null;
+      }
+      IntervalSet cuts = retention.listArchivedCuts();
+      long configuredMs = config == null ? archive.periodMs() : config.getRetention().toMillis();
+      return new ArchiveStatus(
+          archive.periodMs() / 1e3,
+          configuredMs == archive.periodMs() ? null : configuredMs / 1e3,
+          Math.min(cuts.findFirstPresent(archive.floorEpoch()), cuts.getLast()),
+          cuts.getLast(),
+          archive.alert().isEmpty() ? null : archive.alert());
     }
   }
 
@@ -272,7 +352,8 @@ public record ClusterStatus(
     /** Exceeds the age of a report that a status still uses. */
     private static final Duration MAX_LAG = Duration.ofSeconds(5);
 
-    private static final Set<String> WORKING_STATES = Set.of(UP, "shipping", LEADER, FOLLOWER);
+    private static final Set<String> WORKING_STATES =
+        Set.of(UP, "shipping", "candidate", LEADER, FOLLOWER);
 
     public NodeStatus(String name, Role role, String state) {
       this(name, role, state, null);

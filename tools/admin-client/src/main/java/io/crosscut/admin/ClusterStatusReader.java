@@ -3,6 +3,7 @@ package io.crosscut.admin;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.admin.ClusterStatus.ItemAge;
 import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Futures;
@@ -57,6 +58,7 @@ final class ClusterStatusReader {
   private final WatermarkReader watermarkReader;
   private final Supplier<List<StandbyClient>> allNodes;
   private final TopologyReader topologyReader;
+  private final ItemAgeReader itemAgeReader;
   private final Map<String, ReceivedReport> latestReports = new ConcurrentHashMap<>();
   private final Set<String> pendingNodes = ConcurrentHashMap.newKeySet();
   private long polledAtNanos;
@@ -68,13 +70,15 @@ final class ClusterStatusReader {
       Clock clock,
       WatermarkReader watermarkReader,
       Supplier<List<StandbyClient>> allNodes,
-      TopologyReader topologyReader) {
+      TopologyReader topologyReader,
+      DeltaReader deltas) {
     this.config = config;
     this.role = role;
     this.clock = clock;
     this.watermarkReader = watermarkReader;
     this.allNodes = allNodes;
     this.topologyReader = topologyReader;
+    itemAgeReader = new ItemAgeReader(deltas);
     polledAtNanos = clock.getMonotonicNanos() - MAX_POLL_AGE_NANOS;
   }
 
@@ -86,6 +90,7 @@ final class ClusterStatusReader {
     long refreshedAtNanos = refreshReports();
     Reading reading = Futures.awaitResult(watermarkReader.awaitWatermark(0, SLOW_NODE_TIMEOUT));
     Topology stored = topologyReader.readTopology(reading);
+    List<ItemAge> itemAges = itemAgeReader.readAges(reading, stored);
     // A standby keeps running with its old file when it backs up promoted services.
     int timeline =
         role == Role.STANDBY
@@ -97,7 +102,7 @@ final class ClusterStatusReader {
             stored.sources().isEmpty() ? Topology.fromConfig(config) : stored,
             reading,
             collectReports(refreshedAtNanos))
-        .buildStatus(clock.getMonotonicNanos());
+        .buildStatus(clock.getMonotonicNanos(), itemAges);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.crosscut.admin;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crosscut.connector.Connector;
 import io.crosscut.connector.Connectors;
@@ -45,8 +46,10 @@ public record Cut(
    *
    * @param position see {@link io.crosscut.connector.Connector#describePosition}; in hexadecimal if
    *     the source's connector is not installed
+   * @param encodedPosition the same position as the connector has stored it
    */
-  public record StreamMarker(String stream, Object position, String chain) {}
+  public record StreamMarker(
+      String stream, Object position, String chain, @JsonIgnore Position encodedPosition) {}
 
   /**
    * Returns a time that follows every write of the cut by its source's clock, in whole
@@ -57,7 +60,7 @@ public record Cut(
     return markersPlacedBefore.plusNanos(999_999).truncatedTo(ChronoUnit.MILLIS);
   }
 
-  static Cut combineDeltas(Map<SourceTopology, Delta> deltasBySource) {
+  public static Cut combineDeltas(Map<SourceTopology, Delta> deltasBySource) {
     Collection<Delta> deltas = deltasBySource.values();
     List<MarkerEntry> markers =
         deltas.stream().map(delta -> delta.manifest().markerEntry()).toList();
@@ -74,7 +77,8 @@ public record Cut(
                     connector.isPresent()
                         ? connector.get().describePosition(position)
                         : position.toString(),
-                    HexFormat.of().toHexDigits(manifest.chains()[stream])));
+                    HexFormat.of().toHexDigits(manifest.chains()[stream]),
+                    position));
           }
         });
     return new Cut(

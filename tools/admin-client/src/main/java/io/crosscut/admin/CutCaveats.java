@@ -12,15 +12,27 @@ import java.util.stream.Collectors;
  * @param flagged whether the cut may not be causally closed, because of {@code breaks}
  * @param alerts the reported losses whose writes the cut may lack
  * @param newerCutsMayExist true unless two standbys answered
+ * @param lastUntrackedEpoch the newest cut up to this one that can have added an untracked write
+ *     (rule 22); 0 if the backup has checked every write
  */
 public record CutCaveats(
-    boolean flagged, List<HistoryBreak> breaks, List<LossAlert> alerts, boolean newerCutsMayExist) {
+    boolean flagged,
+    List<HistoryBreak> breaks,
+    List<LossAlert> alerts,
+    boolean newerCutsMayExist,
+    long lastUntrackedEpoch) {
   public static final String NEWER_CUTS_WARNING =
       "only one standby answered, or the others are recovering, so newer cuts may exist";
 
+  /** Creates caveats without an untracked write. */
   public static CutCaveats create(
       List<HistoryBreak> breaks, List<LossAlert> alerts, boolean newerCutsMayExist) {
-    return new CutCaveats(!breaks.isEmpty(), breaks, alerts, newerCutsMayExist);
+    return new CutCaveats(
+        !breaks.isEmpty(), breaks, alerts, newerCutsMayExist, /* lastUntrackedEpoch= */ 0);
+  }
+
+  public CutCaveats withLastUntrackedEpoch(long epoch) {
+    return new CutCaveats(flagged, breaks, alerts, newerCutsMayExist, epoch);
   }
 
   public static String describeAlert(LossAlert alert) {
@@ -55,10 +67,21 @@ public record CutCaveats(
     return warnings;
   }
 
-  /** Returns the warnings as lines to append to a report. */
+  /** Returns a line to append to a report, or an empty string if every write is tracked. */
+  public String formatUntrackedNote() {
+    return lastUntrackedEpoch == 0
+        ? ""
+        : "\nNote: the cut has untracked writes, whose dependencies the backup could not check; the"
+            + " last are from cut "
+            + lastUntrackedEpoch
+            + ".";
+  }
+
+  /** Returns the warnings and the note on untracked writes as lines to append to a report. */
   public String formatWarnings(long epoch) {
     return listWarnings(epoch).stream()
-        .map(warning -> "\nWarning: " + warning + ".")
-        .collect(Collectors.joining());
+            .map(warning -> "\nWarning: " + warning + ".")
+            .collect(Collectors.joining())
+        + formatUntrackedNote();
   }
 }

@@ -2,7 +2,6 @@ package io.crosscut.admin;
 
 import io.crosscut.admin.RestorePlan.SourcePlan;
 import io.crosscut.connector.source.SourceTopology;
-import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
@@ -18,9 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Combines the sources' deltas and bases into cuts and restore plans. */
-final class CutReader {
+public final class CutReader {
   /** Asks any node for the newest state before one cut. */
   @FunctionalInterface
   interface StartReader {
@@ -39,17 +39,15 @@ final class CutReader {
   /** Bounds the manifests in memory. */
   private static final int CUTS_PER_PAGE = 512;
 
-  private final CatalogClient catalog;
-  private final GroupRouter deltas;
+  private final HistoryReader deltas;
   private final Topology topology;
 
-  CutReader(CatalogClient catalog, GroupRouter deltas, Topology topology) {
-    this.catalog = catalog;
+  public CutReader(HistoryReader deltas, Topology topology) {
     this.deltas = deltas;
     this.topology = topology;
   }
 
-  void readCuts(IntervalSet epochs, Consumer<Cut> cutConsumer) throws IOException {
+  public void readCuts(IntervalSet epochs, Consumer<Cut> cutConsumer) throws IOException {
     for (IntervalSet.Range range : epochs.listRanges()) {
       for (long epoch = range.first(); epoch <= range.last(); ) {
         epoch += readPage(epoch, Math.min(range.last(), epoch + CUTS_PER_PAGE - 1), cutConsumer);
@@ -86,18 +84,7 @@ final class CutReader {
     return cutCount;
   }
 
-  RestorePlan planRestore(long epoch, List<HistoryBreak> breaks) throws IOException {
-    List<SourceHistory> sources = topology.listSourcesAt(epoch);
-    for (SourceHistory source : sources) {
-      if (source.placement().assignments().stream()
-          .allMatch(assignment -> catalog.listStandbys(assignment.group()).isEmpty())) {
-        throw new UsageException(
-            "source "
-                + source.getName()
-                + " cannot be read: "
-                + CatalogClient.describeUnknownGroup(source.placement().getGroupAt(epoch)));
-      }
-    }
+  public RestorePlan planRestore(long epoch, List<HistoryBreak> breaks) throws IOException {
     return new RestorePlan(
         epoch,
         planSources(topology, deltas, sequence -> deltas.readStart(sequence, epoch), epoch),
@@ -181,11 +168,9 @@ final class CutReader {
                 .getFirst()
                 .manifest()
                 .chains();
-    DeltaRange deltaRange = new DeltaRange(sequence, start.epoch() + 1, epoch, chains);
-    return start.partCount() == 0
-        ? List.of(deltaRange)
-        : List.of(
-            new DeltaRange(sequence.getBaseAt(start.epoch()), 1, start.partCount(), new long[0]),
-            deltaRange);
+    return Stream.concat(
+            start.layers().stream().map(DeltaRange::fromLayer),
+            Stream.of(new DeltaRange(sequence, start.epoch() + 1, epoch, chains)))
+        .toList();
   }
 }

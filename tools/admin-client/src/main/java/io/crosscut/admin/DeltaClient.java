@@ -19,21 +19,25 @@ public final class DeltaClient implements Closeable {
 
   private final List<SystemEventLoop> loops = new ArrayList<>();
   private final List<Platform> platforms = new ArrayList<>();
-  private final CatalogClient catalog;
   private final CountingDeltaReader reader;
   private int connectionCount;
 
   /** Creates a client for the standbys of {@code catalog}, which must stay open. */
   public DeltaClient(CatalogClient catalog) {
-    this.catalog = catalog;
-    reader =
-        new CountingDeltaReader(
+    DeltaReader standbys =
+        catalog.addArchiveTier(
             new GroupRouter(
                 catalog,
                 standby ->
-                    Stream.generate(() -> openConnection(standby))
+                    Stream.generate(() -> openConnection(catalog, standby))
                         .limit(CONNECTIONS_PER_NODE)
                         .toList()));
+    reader = new CountingDeltaReader(() -> catalog.findPlannedArchive().orElse(standbys));
+  }
+
+  /** Creates a client that reads only {@code archive}. */
+  public DeltaClient(DeltaReader archive) {
+    reader = new CountingDeltaReader(() -> archive);
   }
 
   public DeltaReader getReader() {
@@ -45,7 +49,7 @@ public final class DeltaClient implements Closeable {
     return reader.getReadCount();
   }
 
-  private synchronized StandbyClient openConnection(StandbyConfig standby) {
+  private synchronized StandbyClient openConnection(CatalogClient catalog, StandbyConfig standby) {
     if (loops.size() < MAX_LOOP_COUNT) {
       loops.add(new SystemEventLoop());
       platforms.add(catalog.createPlatform(loops.getLast()));

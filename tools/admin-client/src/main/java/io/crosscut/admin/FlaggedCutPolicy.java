@@ -17,7 +17,7 @@ public enum FlaggedCutPolicy {
    * @param progress a sentence that says what the command has done so far
    */
   public void requireAcceptedCut(
-      CatalogClient catalog, long epoch, List<HistoryBreak> breaks, String progress)
+      CutCatalog catalog, long epoch, List<HistoryBreak> breaks, String progress)
       throws IOException {
     if (this == REFUSE && !breaks.isEmpty()) {
       throw new IOException(
@@ -31,7 +31,7 @@ public enum FlaggedCutPolicy {
     }
   }
 
-  private static String describeLastClosedCut(CatalogClient catalog, long flaggedEpoch) {
+  private static String describeLastClosedCut(CutCatalog catalog, long flaggedEpoch) {
     long epoch;
     try {
       epoch = catalog.readRestorableCuts().findLastClosedEpoch(flaggedEpoch);

@@ -28,7 +28,7 @@ import java.util.function.Predicate;
  * Reads a source from the replica groups to which the topology has assigned it. The newest of them
  * has every cut from the floor on, and an earlier one has the older held cuts. Thread-safe.
  */
-final class GroupRouter implements DeltaReader {
+final class GroupRouter implements HistoryReader {
   private final CatalogClient catalog;
   private final Function<StandbyConfig, List<StandbyClient>> connector;
   private final Map<List<StandbyConfig>, StandbyPool> pools = new ConcurrentHashMap<>();
@@ -46,7 +46,8 @@ final class GroupRouter implements DeltaReader {
         standbys -> new StandbyPool(standbys.stream().map(connector).toList()));
   }
 
-  StoredStart readStart(SequenceId sequence, long epoch) throws IOException {
+  @Override
+  public StoredStart readStart(SequenceId sequence, long epoch) throws IOException {
     return queryAnyGroup(
         sequence,
         new ReadStart(sequence, epoch),

@@ -1,6 +1,6 @@
 package io.crosscut.admin;
 
-import io.crosscut.admin.ClusterStatus.LaggingFollower;
+import io.crosscut.admin.ClusterStatus.FollowerStatus;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -12,6 +12,7 @@ import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.NodeVersion;
+import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,6 +73,15 @@ final class NodeStatusBuilder {
                     + " disk is lost");
   }
 
+  /** Returns the external sources whose markers the leader is waiting for. */
+  List<String> listAwaitedSources() {
+    return coordinators.values().stream()
+        .filter(coordinator -> coordinator.state().equals(NodeStatus.LEADER))
+        .max(Comparator.comparingLong(CoordinatorReport::term))
+        .map(CoordinatorReport::awaitedSources)
+        .orElse(List.of());
+  }
+
   /** Returns the open epoch, if a leader has reported it recently. */
   OptionalLong findOpenEpoch() {
     return coordinators.values().stream()
@@ -98,17 +108,7 @@ final class NodeStatusBuilder {
               versions.get(coordinator.name()),
               report == null ? null : report.obstacle()));
     }
-    for (SourceStatusBuilder source : sourcesByName.values()) {
-      nodes.add(
-          new NodeStatus(
-              source.getHistory().agent(),
-              Role.AGENT,
-              source
-                  .findAgentReport()
-                  .map(report -> NodeStatus.formatState(report.state()))
-                  .orElse(NodeStatus.UNREACHABLE),
-              versions.get(source.getHistory().agent())));
-    }
+    sourcesByName.values().forEach(source -> nodes.addAll(listAgents(source)));
     for (AgentConfig agent : config.agents()) {
       if (!sourcesByName.containsKey(agent.source())) {
         nodes.add(
@@ -123,7 +123,7 @@ final class NodeStatusBuilder {
   }
 
   /** A node that has missed a renewal reports an older epoch, so the greatest one counts. */
-  List<LaggingFollower> listLaggingFollowers() {
+  List<FollowerStatus> listFollowers() {
     Map<String, Long> epochs = new TreeMap<>();
     for (NodeReport report : reportsByNode.values()) {
       report
@@ -131,10 +131,37 @@ final class NodeStatusBuilder {
           .forEach((location, epoch) -> epochs.merge(location, epoch, Math::max));
     }
     return epochs.entrySet().stream()
-        .filter(
-            entry -> NodeStatus.isLagging(entry.getValue(), savedEpochs, config.getEpochInterval()))
-        .map(entry -> new LaggingFollower(entry.getKey(), entry.getValue()))
+        .map(
+            entry ->
+                new FollowerStatus(
+                    entry.getKey(),
+                    entry.getValue(),
+                    NodeStatus.isLagging(entry.getValue(), savedEpochs, config.getEpochInterval())))
         .toList();
+  }
+
+  private List<NodeStatus> listAgents(SourceStatusBuilder source) {
+    String baseName = source.getHistory().agent();
+    List<String> names =
+        config.listAgentsOf(source.getHistory().getName()).stream()
+            .filter(agent -> agent.getBaseName().equals(baseName))
+            .map(AgentConfig::name)
+            .toList();
+    if (names.isEmpty() || names.equals(List.of(baseName))) {
+      // The writer's report, because a copy has the same name.
+      return List.of(createAgentStatus(baseName, source.findAgentReport().map(AgentReport::state)));
+    }
+    return names.stream()
+        .map(name -> createAgentStatus(name, source.findAgentState(name)))
+        .toList();
+  }
+
+  private NodeStatus createAgentStatus(String name, Optional<AgentState> state) {
+    return new NodeStatus(
+        name,
+        Role.AGENT,
+        state.map(NodeStatus::formatState).orElse(NodeStatus.UNREACHABLE),
+        versions.get(name));
   }
 
   /** A coordinator whose disk hangs keeps reporting its last role, term and epoch. */

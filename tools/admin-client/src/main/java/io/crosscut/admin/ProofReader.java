@@ -1,5 +1,6 @@
 package io.crosscut.admin;
 
+import io.crosscut.client.WriteProof;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Futures;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
@@ -27,14 +28,20 @@ public record ProofReader(IntFunction<List<StandbyClient>> nodesByGroup) {
 
   /** Returns a verdict for each of {@code proofs}, or fails with an {@link IOException}. */
   public CompletableFuture<List<Verdict>> checkProofs(
-      SourceHistory source, long cutEpoch, List<Proof> proofs) {
+      SourceHistory source, long cutEpoch, List<WriteProof> proofs) {
     int group = source.placement().getGroupAt(cutEpoch);
     List<StandbyClient> nodes = nodesByGroup.apply(group);
     if (nodes.isEmpty()) {
       return CompletableFuture.failedFuture(
           new IOException(CatalogClient.describeUnknownGroup(group)));
     }
-    CheckProofs query = new CheckProofs(source.getSequenceAt(cutEpoch), cutEpoch, proofs);
+    CheckProofs query =
+        new CheckProofs(
+            source.getSequenceAt(cutEpoch),
+            cutEpoch,
+            proofs.stream().map(ProofReader::convertProof).toList(),
+            proofs.stream().map(WriteProof::connectionId).toList(),
+            /* isDependencyCheck= */ false);
     AnswerCollector collector = new AnswerCollector(query, nodes.size());
     for (StandbyClient node : nodes) {
       var _ =
@@ -42,6 +49,11 @@ public record ProofReader(IntFunction<List<StandbyClient>> nodesByGroup) {
               .whenComplete((answer, failure) -> collector.addAnswer(node, answer, failure));
     }
     return collector.result;
+  }
+
+  private static Proof convertProof(WriteProof proof) {
+    return new Proof(
+        proof.position(), proof.fingerprint(), proof.epoch(), proof.savedEpoch(), proof.mac());
   }
 
   private static final class AnswerCollector {

@@ -24,6 +24,7 @@ public final class RequestChannel<R> {
   private final Map<Long, PendingRequest<R>> pendingRequests = new LinkedHashMap<>();
   private long nextId;
   private boolean connectFailed;
+  private volatile boolean hasConnection;
 
   /** {@code replyParser} returns the request id and the content of a message that is a reply. */
   public RequestChannel(
@@ -45,6 +46,11 @@ public final class RequestChannel<R> {
   /** Returns whether the standby accepts the connection. */
   public boolean isConnected() {
     return dialer.isConnected() && !isUnreachable();
+  }
+
+  /** Returns whether a request would be sent at once. Any thread may call it. */
+  boolean hasConnection() {
+    return hasConnection;
   }
 
   /**
@@ -87,6 +93,7 @@ public final class RequestChannel<R> {
     @Override
     public void onConnected() {
       connectFailed = false;
+      hasConnection = true;
       pendingRequests.values().forEach(pending -> dialer.send(pending.message()));
     }
 
@@ -99,6 +106,7 @@ public final class RequestChannel<R> {
 
     @Override
     public void onDisconnected() {
+      hasConnection = false;
       failAllRequests("the connection was lost");
     }
 

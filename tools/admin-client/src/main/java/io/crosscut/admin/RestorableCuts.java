@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.ArchiveState;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.Retention;
@@ -18,21 +19,59 @@ import java.util.List;
  * @param savedEpochs every cut that was ever saved, expired or not
  * @param lost the unexpired cuts of which no reachable standby has an intact copy
  * @param confirmed whether two nodes answered; otherwise newer cuts may exist
+ * @param archivedEpochs the restorable cuts that the reader takes from the archive
+ * @param untrackedCuts each saved cut that adds an untracked write
  */
 public record RestorableCuts(
     IntervalSet savedEpochs,
     Retention retention,
     CutFlags flags,
     LostCuts lost,
-    boolean confirmed) {
-  static RestorableCuts create(Reading reading, Topology topology) {
+    boolean confirmed,
+    IntervalSet archivedEpochs,
+    IntervalSet untrackedCuts) {
+  /** Describes the standbys alone, and counts every cut as untracked. */
+  public RestorableCuts(
+      IntervalSet savedEpochs,
+      Retention retention,
+      CutFlags flags,
+      LostCuts lost,
+      boolean confirmed) {
+    this(savedEpochs, retention, flags, lost, confirmed, IntervalSet.EMPTY, savedEpochs);
+  }
+
+  /** Adds the cuts that the catalog knows to be archived. A lost cut among them is restorable. */
+  RestorableCuts addArchivedCuts() {
+    IntervalSet archived =
+        retention.listArchivedCuts().intersect(savedEpochs).subtract(getRestorableEpochs());
+    return new RestorableCuts(
+        savedEpochs,
+        retention,
+        flags,
+        lost.retainEpochs(savedEpochs.subtract(archived)),
+        confirmed,
+        archived,
+        untrackedCuts);
+  }
+
+  /** Returns the epoch from which the saved cuts are restorable without a hold or a lease. */
+  public long findFloorEpoch() {
+    ArchiveState archive = retention.getPolicy().archive();
+    return archive == null
+        ? retention.floorEpoch()
+        : Math.min(retention.floorEpoch(), archivedEpochs.findFirstPresent(archive.floorEpoch()));
+  }
+
+  public static RestorableCuts create(Reading reading, Topology topology) {
     Retention retention = reading.getRetention();
     return new RestorableCuts(
         reading.watermark().savedEpochs(),
         retention,
         reading.createFlags(topology).selectSavedClosedCuts(reading.watermark().savedEpochs()),
         reading.getLostCuts(),
-        reading.confirmed());
+        reading.confirmed(),
+        IntervalSet.EMPTY,
+        reading.watermark().untrackedCuts());
   }
 
   /** Returns every break, acknowledged or not. */
@@ -41,14 +80,15 @@ public record RestorableCuts(
   }
 
   public CutCaveats getCaveats(long epoch) {
-    return CutCaveats.create(flags.listBreaks(epoch), flags.listAlerts(epoch), !confirmed);
+    return CutCaveats.create(flags.listBreaks(epoch), flags.listAlerts(epoch), !confirmed)
+        .withLastUntrackedEpoch(untrackedCuts.intersect(IntervalSet.ofRange(1, epoch)).getLast());
   }
 
   /**
    * Returns the saved cuts from the floor on, and the held and leased ones, unless they are lost.
    */
   public IntervalSet getRestorableEpochs() {
-    return retention.selectRestorable(savedEpochs).subtract(lost.getEpochs());
+    return retention.selectRestorable(savedEpochs).subtract(lost.getEpochs()).unite(archivedEpochs);
   }
 
   /** Returns the newest restorable, unflagged cut up to {@code maxEpoch}, or 0 without one. */
@@ -67,7 +107,7 @@ public record RestorableCuts(
   /** Returns the ranges of epochs from the floor on that lie between saved cuts. */
   public List<IntervalSet.Range> listGaps() {
     return IntervalSet.ofRange(
-            savedEpochs.findFirstPresent(retention.floorEpoch()), savedEpochs.getLast())
+            savedEpochs.findFirstPresent(findFloorEpoch()), savedEpochs.getLast())
         .subtract(savedEpochs)
         .listRanges();
   }
@@ -100,7 +140,10 @@ public record RestorableCuts(
     if (!epochs.contains(epoch)) {
       String cause =
           savedEpochs.contains(epoch)
-              ? " has expired"
+              ? (retention.listArchivedCuts().contains(epoch)
+                  ? " is only in the archive, which restore, drill and cuts read if the"
+                      + " configuration has its [archive] table"
+                  : " has expired")
               : epoch > savedEpochs.findFirstPresent(0) && epoch < savedEpochs.getLast()
                   ? " is in a gap: it was never saved, or a promotion has dropped it"
                   : " is not saved"

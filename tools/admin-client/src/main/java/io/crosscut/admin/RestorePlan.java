@@ -13,8 +13,9 @@ public record RestorePlan(long epoch, List<SourcePlan> sources, List<HistoryBrea
   /**
    * One source's share.
    *
-   * @param ranges a base unless the generation starts empty, then the deltas up to the cut. A copy
-   *     of an earlier cut with the same delta sequence needs only the deltas that it lacks
+   * @param ranges the layers of a base, if any, then the deltas up to the cut. A copy of an earlier
+   *     cut with the same delta sequence needs only the deltas that it lacks. Any other reader
+   *     needs {@link DeltaRange#resolveStub}
    */
   public record SourcePlan(SourceTopology source, List<DeltaRange> ranges) {}
 }

@@ -1,11 +1,15 @@
 package io.crosscut.admin;
 
 import io.crosscut.protocol.message.CutFlags;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.DecisionProtocol.Rewind;
 import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The announced cuts, and the timeline that each belongs to.
@@ -44,6 +48,47 @@ public record SavedHistory(
   /** Returns whether the saved cut {@code epoch} has expired. */
   public boolean hasExpired(long epoch) {
     return !retention.selectRestorable(watermark.savedEpochs()).contains(epoch);
+  }
+
+  /** Returns a promotion that has dropped the writes of {@code timeline} in {@code epoch}. */
+  public Optional<Rewind> findRewindBefore(int timeline, long epoch) {
+    return new RewindHistory(streamRewinds().toList())
+        .listEffectiveRewinds().stream()
+            // Promoted services count epochs from 1 until their first cut.
+            .filter(
+                rewind ->
+                    rewind.timeline() > timeline
+                        && rewind.epoch() < Math.max(epoch, findFirstEpoch(timeline)))
+            .findFirst();
+  }
+
+  /**
+   * Returns whether a promotion has ended {@code timeline}, and {@link #retention} lacks the record
+   * of the newest one, which may be a rewind. A reader can give a node the watermark alone.
+   */
+  public boolean lacksPromotionAfter(int timeline) {
+    Promotion promotion = retention.getPolicy().promotion();
+    return hasEnded(timeline) && (promotion == null || promotion.timeline() < watermark.timeline());
+  }
+
+  /**
+   * Returns the promotion to {@code timeline}, if that continues an earlier cut than the final one.
+   */
+  public Optional<Rewind> findRewindTo(int timeline) {
+    return streamRewinds().filter(rewind -> rewind.timeline() == timeline).findFirst();
+  }
+
+  private Stream<Rewind> streamRewinds() {
+    return Stream.ofNullable(retention.getPolicy().promotion())
+        .flatMap(promotion -> promotion.rewinds().stream());
+  }
+
+  private long findFirstEpoch(int timeline) {
+    return topology.sources().stream()
+        .filter(source -> source.timeline() == timeline)
+        .findFirst()
+        .map(source -> watermark.savedEpochs().findFirstPresent(source.getFirstEpoch()))
+        .orElse(0L);
   }
 
   /** Returns whether a committed promotion has ended {@code timeline}. */

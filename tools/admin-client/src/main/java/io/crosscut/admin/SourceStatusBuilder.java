@@ -1,5 +1,6 @@
 package io.crosscut.admin;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.admin.ClusterStatus.FailedProcess;
@@ -31,8 +32,12 @@ final class SourceStatusBuilder {
                   report.state() != AgentState.REFUSED && report.state() != AgentState.OUTVOTED)
           .thenComparingLong(AgentReport::markerEpoch);
 
+  /** Zones of one region are up to about 2 ms apart, and the nearest regions about 8 ms. */
+  private static final long MIN_REGION_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(4);
+
   private final SourceHistory history;
   private final Map<Integer, List<IntervalSet>> reproducibleEpochsByGroup = new HashMap<>();
+  private final Map<String, AgentState> statesByAgent = new HashMap<>();
   private @Nullable AgentReport agent;
   private long sentBytesPerS;
   private boolean chainBroken;
@@ -47,6 +52,7 @@ final class SourceStatusBuilder {
         .computeIfAbsent(group, _ -> new ArrayList<>())
         .add(report.reproducibleEpochs());
     chainBroken |= report.chainBroken();
+    statesByAgent.putAll(report.statesByAgent());
     AgentReport reported = report.agent();
     if (reported != null && (agent == null || REPORT_ORDER.compare(reported, agent) > 0)) {
       agent = reported;
@@ -56,6 +62,20 @@ final class SourceStatusBuilder {
 
   SourceHistory getHistory() {
     return history;
+  }
+
+  Optional<AgentState> findAgentState(String name) {
+    return Optional.ofNullable(statesByAgent.get(name));
+  }
+
+  /**
+   * Returns whether only the closure of {@code epoch} keeps this external source from shipping it.
+   */
+  boolean awaitsClosure(long epoch) {
+    return agent != null
+        && agent.markerEpoch() < epoch
+        && agent.seeding() == null
+        && (agent.state() == AgentState.SHIPPING || agent.state() == AgentState.DISK_STALLED);
   }
 
   Optional<AgentReport> findAgentReport() {
@@ -103,6 +123,7 @@ final class SourceStatusBuilder {
         sentBytesPerS,
         blocking,
         findDivergence().isPresent(),
+        agent == null ? null : agent.isSourceEmpty(),
         agent == null ? List.of() : agent.refusedCopies(),
         history.definition().streams());
   }
@@ -112,13 +133,18 @@ final class SourceStatusBuilder {
     String source = history.getName();
     Optional<String> divergence = findDivergence();
     if (divergence.isPresent()) {
-      return "source %s has diverged: %s; to accept the loss, run 'crosscut reseed --source %s'"
-          .formatted(source, divergence.get(), source);
+      return ("source %1$s has diverged: %2$s; to rebuild it from the backup, run 'crosscut restore"
+              + " --source %1$s' on its host; to accept its present data instead, run 'crosscut"
+              + " reseed --source %1$s'")
+          .formatted(source, divergence.get());
     }
     return agent == null
         ? "the agent of "
             + source
-            + " is unreachable: it or its host is down, paused, partitioned or delayed"
+            + " is unreachable: it or its host is down, paused, partitioned or delayed; if the host"
+            + " is lost, run 'crosscut restore --source "
+            + source
+            + "' on a new one"
         : describeAgent(source, agent, nextEpoch);
   }
 
@@ -131,6 +157,13 @@ final class SourceStatusBuilder {
       processes.add(new FailedProcess(FailedProcess.Kind.SPARE, history.agent()));
     }
     return processes;
+  }
+
+  /** Queues only lengthen a round trip, so they cause no false positive. */
+  boolean isInStandbyRegion() {
+    return agent != null
+        && agent.roundTripNanos() > 0
+        && agent.roundTripNanos() < MIN_REGION_ROUND_TRIP_NANOS;
   }
 
   Optional<String> findRefusal() {
@@ -184,6 +217,7 @@ final class SourceStatusBuilder {
           "the agent of "
               + source
               + " must seed it, and waits for two standbys and the coordinators";
+      case CANDIDATE -> "no agent of " + source + " has been elected as its writer";
       case DIVERGED, SPARE, OUTVOTED, REFUSED -> agent.detail();
       case SHIPPING ->
           agent.markerEpoch() < nextEpoch

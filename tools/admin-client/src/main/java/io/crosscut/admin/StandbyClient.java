@@ -2,8 +2,10 @@ package io.crosscut.admin;
 
 import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Platform;
+import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.CatalogProtocol.Answer;
+import io.crosscut.protocol.message.CatalogProtocol.Denied;
 import io.crosscut.protocol.message.CatalogProtocol.Query;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
@@ -51,7 +53,15 @@ public final class StandbyClient {
     return config.name();
   }
 
-  /** Returns the answer, or fails with an IOException if the node is unreachable or too slow. */
+  /** See {@link RequestChannel#hasConnection}. */
+  boolean hasConnection() {
+    return channel.hasConnection();
+  }
+
+  /**
+   * Returns the answer. Fails with an IOException if the node is unreachable or too slow, and with
+   * a {@link UsageException} if the key's role does not permit the query.
+   */
   public <T extends Answer> CompletableFuture<T> sendQuery(
       Query query, Class<T> answerType, Duration timeout) {
     return sendQuery(query, backupId.getAsLong(), answerType, timeout);
@@ -74,6 +84,12 @@ public final class StandbyClient {
               () ->
                   channel.failRequest(requestId, "no answer within " + timeout.toMillis() + " ms"));
         });
-    return answer.thenApply(answerType::cast);
+    return answer.thenApply(
+        received -> {
+          if (received instanceof Denied(String reason)) {
+            throw new UsageException(reason);
+          }
+          return answerType.cast(received);
+        });
   }
 }

@@ -132,6 +132,7 @@ final class StandbyPool {
         Collections.min(
             remainingNodes,
             Comparator.<Node, Boolean>comparing(candidate -> candidate.isSuspected)
+                .thenComparing(candidate -> !candidate.hasConnection())
                 .thenComparing(candidate -> !preferred.equals(Optional.of(candidate)))
                 .thenComparingInt(candidate -> candidate.pendingCount.get()));
     remainingNodes.remove(node);
@@ -188,6 +189,11 @@ final class StandbyPool {
                 isSlow = System.nanoTime() - sentAtNanos > SLOW_ANSWER_NANOS;
                 answeredAtNanos = System.nanoTime();
               });
+    }
+
+    /** A host without power refuses no connection, so a query to it would only time out. */
+    boolean hasConnection() {
+      return connections.stream().anyMatch(StandbyClient::hasConnection);
     }
 
     boolean suspectIfUnresponsive() {

@@ -5,7 +5,9 @@ import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import io.crosscut.admin.ClusterStatus.AgeEvidence;
 import io.crosscut.admin.ClusterStatus.BlockingStream;
 import io.crosscut.admin.ClusterStatus.FailedProcess;
+import io.crosscut.admin.ClusterStatus.FollowerStatus;
 import io.crosscut.admin.ClusterStatus.GroupStatus;
+import io.crosscut.admin.ClusterStatus.ItemAge;
 import io.crosscut.admin.ClusterStatus.LinkUse;
 import io.crosscut.admin.ClusterStatus.LostRange;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
@@ -95,7 +97,7 @@ final class StatusBuilder {
     }
   }
 
-  ClusterStatus buildStatus(long nowNanos) {
+  ClusterStatus buildStatus(long nowNanos, List<ItemAge> itemAges) {
     Double ageMs = roundUpToMs(reading.computeProvenAgeNanos(nowNanos));
     Double estimatedAgeMs = ageMs == null ? roundUpToMs(findWallClockAgeNanos()) : null;
     PromotionStatus promotion = findPromotion();
@@ -110,6 +112,18 @@ final class StatusBuilder {
             .filter(_ -> promotion == null)
             .flatMap(source -> source.listFailedProcesses().stream())
             .toList();
+    RestorableRange restorable = summarizeRestorableCuts();
+    List<FollowerStatus> followers = nodeBuilder.listFollowers();
+    boolean isFaultFree =
+        reading.confirmed()
+            && reading.getLostCuts().equals(LostCuts.NONE)
+            && restorable.firstFlaggedEpoch() == null
+            && Stream.ofNullable(reading.getRetention().getPolicy().archive())
+                .allMatch(archive -> archive.alert().isEmpty())
+            && nodes.stream().allMatch(NodeStatus::isWorking)
+            && failedProcesses.isEmpty()
+            && followers.stream().noneMatch(FollowerStatus::lagging)
+            && sources.stream().allMatch(source -> source.refusedCopies().isEmpty());
     return new ClusterStatus(
         savedEpoch,
         ageMs,
@@ -117,7 +131,7 @@ final class StatusBuilder {
         ageMs != null
             ? AgeEvidence.MONOTONIC
             : estimatedAgeMs != null ? AgeEvidence.WALL_CLOCK : AgeEvidence.NONE,
-        promotion == null ? computeState(ageMs, sources, nodes, failedProcesses) : State.PROMOTED,
+        promotion == null ? computeState(ageMs, sources, isFaultFree) : State.PROMOTED,
         !reading.confirmed(),
         listBlockingStreams(sources, reasonsBySource),
         listSeedingSources(),
@@ -127,14 +141,14 @@ final class StatusBuilder {
         sources,
         listGroups(),
         summarizeLink(sources),
-        summarizeRestorableCuts(),
-        RetentionStatus.create(reading.getRetention().getPolicy(), config.getRetention()),
+        restorable,
+        RetentionStatus.create(reading.getRetention(), config),
         failedProcesses,
-        nodeBuilder.listLaggingFollowers(),
-        summarizeUntrackedWrites());
+        followers,
+        summarizeUntrackedWrites(itemAges));
   }
 
-  private UntrackedStatus summarizeUntrackedWrites() {
+  private UntrackedStatus summarizeUntrackedWrites(List<ItemAge> itemAges) {
     IntervalSet cuts =
         reading.watermark().untrackedCuts().intersect(reading.watermark().savedEpochs());
     Map<String, Long> writeCounts = new TreeMap<>();
@@ -152,7 +166,8 @@ final class StatusBuilder {
             .intersect(cuts)
             .countValues(),
         cuts.isEmpty() ? null : cuts.getLast(),
-        writeCounts);
+        writeCounts,
+        itemAges);
   }
 
   /** Rounds up to 0.1 ms, so that the result is still an upper bound. */
@@ -169,10 +184,7 @@ final class StatusBuilder {
   }
 
   private State computeState(
-      @Nullable Double ageMs,
-      List<SourceStatus> sources,
-      List<NodeStatus> nodes,
-      List<FailedProcess> failedProcesses) {
+      @Nullable Double ageMs, List<SourceStatus> sources, boolean isFaultFree) {
     if (sources.stream().anyMatch(SourceStatus::diverged)) {
       return State.DIVERGED;
     }
@@ -182,13 +194,7 @@ final class StatusBuilder {
     if (ageMs == null || ageMs >= AgeHistory.STALE_AGE_MS) {
       return State.STALE;
     }
-    return reading.confirmed()
-            && reading.getLostCuts().equals(LostCuts.NONE)
-            && nodes.stream().allMatch(NodeStatus::isWorking)
-            && failedProcesses.isEmpty()
-            && sources.stream().allMatch(source -> source.refusedCopies().isEmpty())
-        ? State.HEALTHY
-        : State.DEGRADED;
+    return isFaultFree ? State.HEALTHY : State.DEGRADED;
   }
 
   private @Nullable PromotionStatus findPromotion() {
@@ -208,10 +214,7 @@ final class StatusBuilder {
         .map(
             promotion ->
                 new PromotionStatus(
-                    timeline,
-                    newestTimeline,
-                    promotion.finalWatermark().epoch(),
-                    promotion.location()))
+                    timeline, newestTimeline, promotion.getEpoch(), promotion.location()))
         .orElse(new PromotionStatus(timeline, newestTimeline, null, null));
   }
 
@@ -272,7 +275,11 @@ final class StatusBuilder {
             : sources.stream()
                 .flatMap(source -> Stream.ofNullable(source.backlogMs()))
                 .max(Long::compare)
-                .orElse(null));
+                .orElse(null),
+        sourcesByName.values().stream()
+            .filter(SourceStatusBuilder::isInStandbyRegion)
+            .map(source -> source.getHistory().getName())
+            .toList());
   }
 
   private RestorableRange summarizeRestorableCuts() {
@@ -301,7 +308,7 @@ final class StatusBuilder {
         (epochs.getLast() - firstEpoch - gapEpochCount) * epochIntervalMs,
         cuts.listGaps(),
         lost,
-        retention.heldEpochs().stream()
+        retention.listHolds().stream()
             .filter(epoch -> !cuts.lost().getEpochs().contains(epoch))
             .toList(),
         cuts.flags().listUnacknowledged().stream()
@@ -399,7 +406,8 @@ final class StatusBuilder {
   private long findNextEpoch() {
     ToLongFunction<SourceStatusBuilder> getGenerationStart =
         source -> source.getHistory().generations().getLast().firstEpoch();
-    long epoch = savedEpoch + 1;
+    long unskippedEpoch = topology.getSkippedCuts().findFirstAbsent(savedEpoch + 1);
+    long epoch = unskippedEpoch > Topology.MAX_EPOCH ? savedEpoch + 1 : unskippedEpoch;
     for (SourceStatusBuilder source :
         sourcesByName.values().stream()
             .sorted(Comparator.comparingLong(getGenerationStart))
@@ -435,6 +443,15 @@ final class StatusBuilder {
     }
     if (reproducingNodeCount > 0) {
       return Optional.of("a standby is still fetching epoch " + nextEpoch + " from its peer");
+    }
+    String name = source.getHistory().getName();
+    List<String> awaitedSources = nodeBuilder.listAwaitedSources();
+    if (!awaitedSources.isEmpty() && source.awaitsClosure(nextEpoch)) {
+      return Optional.of(
+              "the coordinators wait for a marker of "
+                  + name
+                  + ": its server answers slowly, or its agent is taking a snapshot")
+          .filter(_ -> awaitedSources.contains(name));
     }
     return Optional.of(
         primaryReachable || source.findDivergence().isPresent()

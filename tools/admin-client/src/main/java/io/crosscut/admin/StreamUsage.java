@@ -22,9 +22,16 @@ final class StreamUsage {
       throws IOException {
     DeltaRange suffix = findSuffix(deltas, ranges.getLast(), minCount);
     int usedCount = countStreamsInRange(deltas, suffix, minCount);
-    return suffix.initialChains().length > usedCount && ranges.size() > 1
-        ? countStreamsInRange(deltas, ranges.getFirst(), usedCount)
-        : usedCount;
+    if (suffix.initialChains().length <= usedCount) {
+      return usedCount;
+    }
+    List<DeltaRange> resolved = DeltaRange.resolveStub(deltas, ranges);
+    for (DeltaRange layer : resolved.subList(0, resolved.size() - 1)) {
+      if (suffix.initialChains().length > usedCount) {
+        usedCount = countStreamsInRange(deltas, layer, usedCount);
+      }
+    }
+    return usedCount;
   }
 
   /**

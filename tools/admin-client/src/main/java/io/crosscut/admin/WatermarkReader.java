@@ -28,7 +28,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -455,15 +454,12 @@ public final class WatermarkReader {
       ages.recordReport(nodeName, report);
       connectionIdsByNode.put(nodeName, report.peerConnectionIds());
       Map<String, Long> earlierIds = earlierConnectionIds.getOrDefault(nodeName, Map.of());
-      // The ids need no clock, which can omit a pause. A node of protocol 3 sends only the ages.
-      long maxElapsedNanos = ClockReading.addDriftMargin(getElapsedNanos());
+      // The ids need no clock, which can omit a pause.
       report
-          .peerConnectionAgesNanos()
+          .peerConnectionIds()
           .forEach(
-              (peer, ageNanos) -> {
-                if (ageNanos <= maxElapsedNanos
-                    || !Objects.equals(
-                        earlierIds.get(peer), report.peerConnectionIds().get(peer))) {
+              (peer, connectionId) -> {
+                if (!connectionId.equals(earlierIds.get(peer))) {
                   reconnectedNodes.add(peer);
                 }
               });
@@ -478,6 +474,7 @@ public final class WatermarkReader {
       } else if (countConfirmations(selectLargestBackup()) == QUORUM) {
         if (reports.values().stream().filter(report -> report.provenAgeNanos() != null).count() == 1
             || (query.detailed()
+                && mayThirdNodeAnswer()
                 && reports.values().stream()
                     .allMatch(
                         report ->
@@ -487,6 +484,12 @@ public final class WatermarkReader {
           completeResult();
         }
       }
+    }
+
+    /** During a reader's first query, the third node can still be in its handshake. */
+    private boolean mayThirdNodeAnswer() {
+      return earlierConnectionIds.isEmpty()
+          || nodes.stream().allMatch(StandbyClient::hasConnection);
     }
 
     private void completeResult() {

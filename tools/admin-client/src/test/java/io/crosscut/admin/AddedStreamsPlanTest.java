@@ -12,6 +12,7 @@ import io.crosscut.protocol.frame.StreamChains;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;
+import io.crosscut.protocol.message.CatalogProtocol.StoredLayer;
 import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.topology.Topology;
@@ -117,7 +118,16 @@ class AddedStreamsPlanTest {
 
   private List<SourcePlan> planSources(long epoch, long baseEpoch) throws IOException {
     return CutReader.planSources(
-        TOPOLOGY, group, _ -> new StoredStart(true, baseEpoch, baseEpoch == 0 ? 0 : 2), epoch);
+        TOPOLOGY,
+        group,
+        sequence ->
+            new StoredStart(
+                true,
+                baseEpoch,
+                baseEpoch == 0
+                    ? List.of()
+                    : List.of(new StoredLayer(sequence.getBaseAt(baseEpoch), 2))),
+        epoch);
   }
 
   private static SourceDefinition defineSource(String name, String... streams) {

@@ -9,6 +9,7 @@ import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.CatalogProtocol.Delta;
 import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;
+import io.crosscut.protocol.message.CatalogProtocol.StoredLayer;
 import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import java.io.IOException;
@@ -26,7 +27,9 @@ class CutReaderTest {
 
     /** A compaction replaces the base right after the answer. */
     StoredStart readStart() {
-      StoredStart start = new StoredStart(true, baseEpoch, 1);
+      StoredStart start =
+          new StoredStart(
+              true, baseEpoch, List.of(new StoredLayer(SEQUENCE.getBaseAt(baseEpoch), 1)));
       baseEpoch += remainingCompactionCount-- > 0 ? 10 : 0;
       return start;
     }

@@ -87,6 +87,12 @@ class LaggingNodeTest {
         null,
         AgeHistory.EMPTY,
         Map.of(),
+        null,
+        Map.of(),
+        false,
+        epoch,
+        0,
+        false,
         Map.of());
   }
 
@@ -126,6 +132,6 @@ class LaggingNodeTest {
                 current,
                 "standby-2",
                 createReport(lastStandbyEpoch, Map.of())))
-        .buildStatus(0);
+        .buildStatus(0, List.of());
   }
 }

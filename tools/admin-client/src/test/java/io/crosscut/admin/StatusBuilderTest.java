@@ -34,6 +34,7 @@ import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.metrics.AgeHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
+import io.crosscut.protocol.topology.TopologyChange.FlagCuts;
 import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +61,7 @@ class StatusBuilderTest {
     Long provenAgeMs = 2000L;
     int timeline = 1;
     long databaseEpoch = 10;
+    long queueEpoch = 30;
     boolean full;
     IntervalSet missingCuts = IntervalSet.EMPTY;
     LostCuts lostCuts = LostCuts.NONE;
@@ -91,11 +93,18 @@ class StatusBuilderTest {
           List.of(
               new SourceReport(
                   "db-0", IntervalSet.ofRange(1, databaseEpoch), false, databaseAgent, 300),
-              new SourceReport("queue-0", IntervalSet.ofRange(1, 30), false, queueAgent, 50)),
+              new SourceReport(
+                  "queue-0", IntervalSet.ofRange(1, queueEpoch), false, queueAgent, 50)),
           coordinators,
           promotion,
           AgeHistory.EMPTY,
           Map.of(),
+          null,
+          Map.of(),
+          false,
+          WATERMARK.epoch(),
+          0,
+          false,
           Map.of());
     }
   }
@@ -204,6 +213,27 @@ class StatusBuilderTest {
   }
 
   @Test
+  void namesOnlyTheExternalSourceThatTheClosureWaitsFor() {
+    addReports(
+        2,
+        report -> {
+          report.queueEpoch = 10;
+          report.databaseAgent =
+              new AgentReport(AgentState.SHIPPING, "", 10, 11, 0, 0, 0, null, List.of(), List.of());
+          report.queueAgent = report.databaseAgent;
+          report.coordinators =
+              Map.of(
+                  "coordinator-0",
+                  new CoordinatorReport("leader", 1, 32, List.of(), null, List.of("queue-0"), 0));
+        });
+    assertThat(buildStatus().blockingStreams())
+        .extracting(BlockingStream::reason)
+        .singleElement()
+        .asString()
+        .startsWith("the coordinators wait for a marker of queue-0");
+  }
+
+  @Test
   void everySourceLagsWhenThePrimaryRegionIsUnreachable() {
     addReports(
         2,
@@ -216,7 +246,7 @@ class StatusBuilderTest {
     assertThat(buildStatus().sources())
         .extracting(SourceStatus::lagMs)
         .containsExactly(60_021L, 58_021L);
-    assertThat(buildStatus().link()).isEqualTo(new LinkUse(0, null, null));
+    assertThat(buildStatus().link()).isEqualTo(new LinkUse(0, null, null, List.of()));
   }
 
   @Test
@@ -281,7 +311,7 @@ class StatusBuilderTest {
     assertThat(status.sources())
         .extracting(SourceStatus::group, SourceStatus::targetGroup)
         .containsExactly(tuple(1, null), tuple(1, 2));
-    assertThat(status.link()).isEqualTo(new LinkUse(350, null, 1800L));
+    assertThat(status.link()).isEqualTo(new LinkUse(350, null, 1800L, List.of()));
     assertThat(status.restorable())
         .isEqualTo(
             new RestorableRange(
@@ -328,6 +358,42 @@ class StatusBuilderTest {
         .containsExactly("repairing", NodeStatus.UP, NodeStatus.UP);
   }
 
+  @Test
+  void isDegradedWhileNewCutsAreFlagged() {
+    addReports(3, report -> report.provenAgeMs = 100L);
+    assertThat(buildStatus().state()).isEqualTo(State.HEALTHY);
+
+    topology = topology.applyChange(new FlagCuts("db-0", 1, 8, "a flagged promotion"), 1, 9);
+
+    assertThat(buildStatus().state()).isEqualTo(State.DEGRADED);
+  }
+
+  @Test
+  void namesOnlyTheSourceWithAShortRoundTripAsInTheStandbyRegion() {
+    addReports(
+        3,
+        report -> {
+          report.databaseAgent = createAgentReport(1);
+          report.queueAgent = createAgentReport(80);
+        });
+
+    assertThat(buildStatus().link().sourcesInStandbyRegion()).containsExactly("db-0");
+  }
+
+  private static AgentReport createAgentReport(long roundTripMs) {
+    return new AgentReport(
+        AgentState.SHIPPING,
+        "",
+        30,
+        31,
+        0,
+        MILLISECONDS.toNanos(roundTripMs),
+        0,
+        null,
+        List.of(),
+        List.of());
+  }
+
   private static DefineSources defineSources(int queueGroup) {
     return new DefineSources(
         List.of(
@@ -367,6 +433,6 @@ class StatusBuilderTest {
                 .toList(),
             0);
     return new StatusBuilder(config, 1, topology, reading, reports)
-        .buildStatus(MILLISECONDS.toNanos(20));
+        .buildStatus(MILLISECONDS.toNanos(20), List.of());
   }
 }

@@ -3,6 +3,7 @@ package io.crosscut.audit;
 import io.crosscut.connector.Connector;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.audit.DumpSupport;
+import io.crosscut.connector.audit.DumpSupport.DumpOptions;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ConfigFiles;
 import java.io.IOException;
@@ -17,7 +18,8 @@ public final class DirectoryDump {
   /**
    * Throws a {@link UsageException} if the output would be empty, or would omit a restored source.
    */
-  public static void writeJsonLines(Path directory, OutputStream output) throws IOException {
+  public static void writeJsonLines(Path directory, DumpOptions options, OutputStream output)
+      throws IOException {
     boolean hasSources = false;
     for (Connector connector : Connectors.listInstalled()) {
       if (!(connector instanceof DumpSupport)) {
@@ -26,7 +28,8 @@ public final class DirectoryDump {
     }
     for (Connector connector : Connectors.listInstalled()) {
       hasSources |=
-          connector instanceof DumpSupport support && support.dumpDirectory(directory, output);
+          connector instanceof DumpSupport support
+              && support.dumpDirectory(directory, options, output);
     }
     if (!hasSources) {
       throw new UsageException(

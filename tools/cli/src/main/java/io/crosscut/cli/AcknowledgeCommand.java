@@ -88,6 +88,7 @@ final class AcknowledgeCommand extends ClusterCommand implements Callable<Intege
         }
         retention = decisions.acknowledgeBreaks(epoch).retention();
         lastFlaggedEpoch = epoch;
+        awaitUnflaggedCut(catalog, epoch);
       }
       reportOption.printReport(
           new Report(
@@ -145,6 +146,19 @@ final class AcknowledgeCommand extends ClusterCommand implements Callable<Intege
                 + " repeat it when the backup has caught up");
       }
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Until the next cut is saved, a command that takes the newest one refuses it as flagged. */
+  private void awaitUnflaggedCut(CatalogClient catalog, long lastFlaggedEpoch) throws IOException {
+    long startNanos = System.nanoTime();
+    while (catalog.awaitSavedEpochAbove(lastFlaggedEpoch, POLL_INTERVAL) <= lastFlaggedEpoch) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        reportOption.printWarning(
+            "the newest cut stays flagged until a cut after %d is saved; see 'crosscut status'"
+                .formatted(lastFlaggedEpoch));
+        return;
+      }
     }
   }
 

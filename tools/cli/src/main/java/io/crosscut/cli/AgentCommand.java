@@ -11,6 +11,7 @@ import io.crosscut.connector.source.Source;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigWatcher;
 import java.io.IOException;
@@ -32,6 +33,10 @@ final class AgentCommand extends NodeCommand {
         Connectors.getByConfig(table).createSource(newestConfig::get, table.name(), clock, disk);
     if (source instanceof CutClosure) {
       SourceKinds.requireOneKind(config);
+    } else if (config.listAgentsOf(table.name()).size() > 1) {
+      throw new UsageException(
+          "source '%s' places its own markers, so it can have only one [[agent]]; remove the others"
+              .formatted(table.name()));
     }
     HostIdentity host = HostIdentity.readIdentity(Path.of("/"));
     return runEventLoop(
@@ -41,7 +46,9 @@ final class AgentCommand extends NodeCommand {
         platform -> {
           Agent agent = Agent.start(platform, config, name, host, source);
           new AgentWatchdog(platform, config, name).start(agent);
-          SpareWarmUp.scheduleWarmUp(platform.loop(), agent);
+          SpareWarmUp.scheduleWarmUp(
+              platform.loop(),
+              () -> !agent.isActive() || config.listAgentsOf(table.name()).size() > 1);
           monitor.observeAgent(platform.loop(), agent::createReport);
           new ConfigWatcher(
               configOption.file,

@@ -2,6 +2,7 @@ package io.crosscut.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.platform.AccessRole;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.tls.CertificateAuthority;
 import io.crosscut.protocol.tls.CertificateStatus;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -46,7 +48,7 @@ final class CertificatesCommand {
 
     final int changeFiles(CertificateAuthority.Operation<List<Path>> operation, String nextStep)
         throws IOException {
-      List<Path> files = CertificateAuthority.runLocked(configOption.readConfig(), operation);
+      List<Path> files = CertificateAuthority.runLocked(configOption.readFileConfig(), operation);
       reportOption.printReport(
           new Report(
               files.stream().map(Path::toString).toList(),
@@ -92,17 +94,17 @@ final class CertificatesCommand {
   static final class ListCertificates extends AuthorityCommand {
     record Listing(List<CertificateStatus> certificates) {}
 
-    private static final String ROW_FORMAT = "%-12s %-24s %-11s %s%n";
+    private static final String ROW_FORMAT = "%-12s %-24s %-11s %-21s %s%n";
 
     @Override
     public Integer call() throws IOException {
       List<CertificateStatus> rows =
           CertificateAuthority.runLocked(
-              configOption.readConfig(), CertificateAuthority::listCertificates);
+              configOption.readFileConfig(), CertificateAuthority::listCertificates);
       reportOption.printReport(
           new Listing(rows),
           _ ->
-              ROW_FORMAT.formatted("ROLE", "NAME", "STATE", "EXPIRES")
+              ROW_FORMAT.formatted("ROLE", "NAME", "STATE", "EXPIRES", "ACCESS")
                   + rows.stream()
                       .map(
                           row ->
@@ -110,7 +112,8 @@ final class CertificatesCommand {
                                   row.role(),
                                   row.name(),
                                   row.state(),
-                                  requireNonNullElse(row.expiresAt(), "-")))
+                                  requireNonNullElse(row.expiresAt(), "-"),
+                                  requireNonNullElse(row.accessRole(), "-")))
                       .collect(Collectors.joining()));
       return rows.stream().anyMatch(row -> row.state().needsRenewal())
           ? Main.EXIT_FAILURE
@@ -122,10 +125,22 @@ final class CertificatesCommand {
       name = "issue",
       description =
           "Issues a key to each node and operator that has none. Creates the authority on first"
-              + " use.")
+              + " use.",
+      footer = {
+        "  crosscut certificates issue --config crosscut.toml \\",
+        "    --operator alice --role restore"
+      })
   static final class Issue extends KeyCommand {
     @Option(names = "--operator", paramLabel = "NAME", description = "A further operator.")
     List<String> operatorNames = new ArrayList<>();
+
+    @Option(
+        names = "--role",
+        paramLabel = "monitor|restore|admin",
+        description =
+            "The role of each --operator: monitor reads no data, restore reads data, and admin also"
+                + " makes decisions. Default: admin.")
+    @Nullable String roleName;
 
     Issue() {
       super("Copy each key file, with trust.pem, to its own host only.");
@@ -134,7 +149,18 @@ final class CertificatesCommand {
     @Override
     List<Path> writeKeys(CertificateAuthority authority, Duration validity)
         throws IOException, GeneralSecurityException {
-      return authority.issueKeys(operatorNames, validity);
+      return authority.issueKeys(
+          operatorNames, roleName == null ? null : parseRole(roleName), validity);
+    }
+
+    private AccessRole parseRole(String name) {
+      if (operatorNames.isEmpty()) {
+        throw new UsageException("--role needs --operator NAME");
+      }
+      return AccessRole.findByName(name)
+          .filter(role -> role != AccessRole.HOST)
+          .orElseThrow(
+              () -> new UsageException("--role is '" + name + "'; use monitor, restore or admin"));
     }
   }
 

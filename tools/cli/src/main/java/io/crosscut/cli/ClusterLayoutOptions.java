@@ -4,11 +4,14 @@ import io.crosscut.platform.Address;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.HostConfig;
+import io.crosscut.protocol.config.HostLayout;
 import io.crosscut.protocol.config.HttpAddresses;
 import io.crosscut.protocol.config.NodeConfig.AgentConfig;
 import io.crosscut.protocol.config.NodeConfig.CoordinatorConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.standin.StandinConfig;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,6 +55,22 @@ final class ClusterLayoutOptions {
   @Option(names = "--object-hosts", split = ",", paramLabel = HOST, description = "For objects.")
   List<String> objectHosts = List.of(LOOPBACK);
 
+  @Option(
+      names = "--failover-hosts",
+      split = ",",
+      paramLabel = HOST,
+      description =
+          "Hosts in the standby region that run production after 'crosscut promote'. The sources"
+              + " and the coordinators are assigned to them in turn.")
+  List<String> failoverHosts = List.of();
+
+  @Option(
+      names = "--failback-hosts",
+      split = ",",
+      paramLabel = HOST,
+      description = "Likewise in the primary region, for 'crosscut promote --to primary'.")
+  List<String> failbackHosts = List.of();
+
   @Option(names = "--shards", paramLabel = "COUNT", description = "Database shards.")
   int shardCount = 40;
 
@@ -80,7 +99,7 @@ final class ClusterLayoutOptions {
   private int nextPort = 7400;
 
   /** Returns the configuration of a new cluster, not yet validated. */
-  ClusterConfig createConfig() {
+  ClusterConfig createConfig() throws IOException {
     int groupCount = standbyHosts.size() / ClusterConfig.GROUP_SIZE;
     if (coordinatorHosts.size() != ClusterConfig.GROUP_SIZE) {
       throw new UsageException("--coordinators is " + coordinatorHosts + "; name exactly 3 hosts");
@@ -119,8 +138,20 @@ final class ClusterLayoutOptions {
               group,
               assignHttpAddress(source.address(), Role.AGENT)));
     }
-    return ClusterConfig.createWithDefaults(
-        UUID.randomUUID(), coordinators, standbys, standins, agents);
+    ClusterConfig config =
+        ClusterConfig.createWithDefaults(
+            UUID.randomUUID(), coordinators, standbys, standins, agents);
+    List<HostConfig> hosts = new ArrayList<>();
+    hosts.addAll(createHosts(config, HostConfig.DEFAULT_REGION, "--failover-hosts", failoverHosts));
+    hosts.addAll(createHosts(config, HostConfig.PRIMARY_REGION, "--failback-hosts", failbackHosts));
+    return config.withHosts(hosts);
+  }
+
+  private List<HostConfig> createHosts(
+      ClusterConfig config, String region, String option, List<String> machines)
+      throws IOException {
+    return HostLayout.createHosts(
+        config, region, assignAddresses(option, machines), dataRoot, () -> nextPort++);
   }
 
   private List<StandinConfig> createStandins() {

@@ -2,10 +2,12 @@ package io.crosscut.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.platform.Address;
 import io.crosscut.platform.PeerIdentity;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.HostConfig;
 import io.crosscut.protocol.config.NodeConfig;
 import io.crosscut.protocol.config.SharedHosts;
 import io.crosscut.protocol.tls.TlsDirectory;
@@ -13,6 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -25,7 +29,8 @@ import picocli.CommandLine.Option;
     subcommands = {
       ConfigCommand.Check.class,
       ConfigCommand.ListFiles.class,
-      ConfigCommand.ListUnits.class
+      ConfigCommand.ListUnits.class,
+      ConfigCommand.ListSeeds.class
     },
     footerHeading = "%nExample:%n",
     footer = "  crosscut config check --config crosscut.toml")
@@ -61,6 +66,49 @@ final class ConfigCommand {
     }
   }
 
+  @Command(
+      name = "seeds",
+      description =
+          "Lists addresses from which clients find production, also after a promotion to [[host]]"
+              + " tables.",
+      footer = "  crosscut config seeds --config crosscut.toml")
+  static final class ListSeeds extends ClusterCommand implements Runnable {
+    /** Keeps the list within the limit of a client, which polls each seed. */
+    private static final int MAX_SEEDS_PER_REGION = 8;
+
+    @Override
+    public void run() {
+      ClusterConfig config = configOption.readConfig();
+      Stream<Address> present =
+          config.listSourceNodes().stream()
+              .flatMap(node -> node.findAddress().stream())
+              .limit(MAX_SEEDS_PER_REGION);
+      Stream<Address> promoted =
+          config.listRegions().stream()
+              .flatMap(
+                  region ->
+                      config.listHosts(region).stream()
+                          .flatMap(host -> findSourceAddress(config, host).stream())
+                          .limit(MAX_SEEDS_PER_REGION));
+      List<String> seeds =
+          Stream.concat(present, promoted).map(Address::toString).distinct().toList();
+      if (seeds.isEmpty()) {
+        throw new UsageException(
+            "only stand-ins have seeds; the clients of external servers use those servers'"
+                + " addresses");
+      }
+      reportOption.printReport(seeds, _ -> String.join("\n", seeds));
+    }
+
+    /** A host that takes part in a promotion keeps its own sources. */
+    private static Optional<Address> findSourceAddress(ClusterConfig config, HostConfig host) {
+      return host.ports().entrySet().stream()
+          .filter(node -> config.findSource(node.getKey()).isPresent())
+          .map(node -> new Address(host.address().host(), node.getValue()))
+          .findFirst();
+    }
+  }
+
   /** Prints one line for each item that the nodes of one host need. */
   @Command(footer = "  ${COMMAND-FULL-NAME} --config crosscut.toml --host s1")
   abstract static class HostListing extends ClusterCommand implements Runnable {
@@ -72,7 +120,8 @@ final class ConfigCommand {
         description = "As in 'address'.")
     String host;
 
-    abstract Stream<String> listItems(ClusterConfig config, Stream<NodeConfig> nodes);
+    abstract Stream<String> listItems(
+        ClusterConfig config, Stream<NodeConfig> nodes, List<HostConfig> hosts);
 
     @Override
     public final void run() {
@@ -82,17 +131,23 @@ final class ConfigCommand {
           config.listNodes().stream()
               .filter(node -> host.equalsIgnoreCase(hostsByNode.get(node.name())))
               .toList();
-      if (nodes.isEmpty()) {
+      List<HostConfig> hosts =
+          config.hosts().stream()
+              .filter(table -> host.equalsIgnoreCase(table.address().host()))
+              .toList();
+      if (nodes.isEmpty() && hosts.isEmpty()) {
+        Set<String> knownHosts = new TreeSet<>(hostsByNode.values());
+        config.hosts().forEach(table -> knownHosts.add(table.address().host()));
         throw new UsageException(
             "--host '"
                 + host
                 + "' has no node in "
                 + configOption.file
                 + "; use one of "
-                + new TreeSet<>(hostsByNode.values()));
+                + knownHosts);
       }
       reportOption.printReport(
-          listItems(config, nodes.stream()).toList(), items -> String.join("\n", items));
+          listItems(config, nodes.stream(), hosts).toList(), items -> String.join("\n", items));
     }
   }
 
@@ -103,13 +158,27 @@ final class ConfigCommand {
               + " configuration, trust.pem and the keys of that host's nodes.")
   static final class ListFiles extends HostListing {
     @Override
-    Stream<String> listItems(ClusterConfig config, Stream<NodeConfig> nodes) {
+    Stream<String> listItems(
+        ClusterConfig config, Stream<NodeConfig> nodes, List<HostConfig> hosts) {
       Path configFile = configOption.file.toAbsolutePath().normalize();
       TlsDirectory tlsDirectory = new TlsDirectory(config.getTlsDirectory());
+      // A failover host can take the nodes of any other.
+      Stream<NodeConfig> promotedNodes =
+          hosts.isEmpty()
+              ? Stream.empty()
+              : Stream.concat(config.coordinators().stream(), config.agents().stream());
       Stream<Path> keyFiles =
-          nodes
-              .filter(node -> node.getRole() != Role.STANDIN)
-              .map(node -> new PeerIdentity(config.clusterId(), node.getRole(), node.name()))
+          Stream.concat(
+                  Stream.concat(nodes, promotedNodes)
+                      .filter(node -> node.getRole() != Role.STANDIN)
+                      .map(
+                          node ->
+                              new PeerIdentity(config.clusterId(), node.getRole(), node.name())),
+                  hosts.stream()
+                      .map(
+                          table ->
+                              new PeerIdentity(config.clusterId(), Role.OPERATOR, table.name())))
+              .distinct()
               .map(tlsDirectory::getKeyFile);
       return Stream.concat(Stream.of(configFile, tlsDirectory.getTrustFile()), keyFiles)
           .map(file -> requireNonNull(configFile.getParent()).relativize(file).toString());
@@ -119,7 +188,14 @@ final class ConfigCommand {
   @Command(name = "units", description = "Lists the systemd units to enable on one host.")
   static final class ListUnits extends HostListing {
     @Override
-    Stream<String> listItems(ClusterConfig config, Stream<NodeConfig> nodes) {
+    Stream<String> listItems(
+        ClusterConfig config, Stream<NodeConfig> nodes, List<HostConfig> hosts) {
+      return Stream.concat(
+          listNodeUnits(nodes),
+          hosts.stream().map(table -> "crosscut-host@" + table.name() + ".service"));
+    }
+
+    private static Stream<String> listNodeUnits(Stream<NodeConfig> nodes) {
       return nodes.flatMap(
           node ->
               (node.getRole() == Role.AGENT

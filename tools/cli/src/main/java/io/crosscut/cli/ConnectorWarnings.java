@@ -16,6 +16,8 @@ final class ConnectorWarnings {
 
   static List<String> listWarnings(ClusterConfig config) {
     SourceKinds.requireOneKind(config);
+    SourceKinds.requirePlaceable(config);
+    boolean isPromotable = SourceKinds.findUnpromotableSource(config).isEmpty();
     List<String> warnings = new ArrayList<>();
     for (SourceConfig table : config.sources()) {
       try {
@@ -23,7 +25,7 @@ final class ConnectorWarnings {
         Source source =
             Connectors.getByConfig(table)
                 .createSource(() -> config, table.name(), new SystemClock(), new SystemDisk());
-        warnings.addAll(SourceLimits.listWarnings(table.name(), source));
+        warnings.addAll(SourceLimits.listWarnings(table.name(), source, isPromotable));
       } catch (RuntimeException | LinkageError e) {
         // createSource can need files of the agent's host.
         warnings.add(

@@ -16,7 +16,7 @@ record CutReport(
   static CutReport create(Cut cut, RestorableCuts restorable, IntervalSet untrackedCuts) {
     return new CutReport(
         cut,
-        restorable.retention().heldEpochs().contains(cut.epoch()),
+        restorable.retention().listHolds().contains(cut.epoch()),
         untrackedCuts.contains(cut.epoch()),
         restorable.getCaveats(cut.epoch()));
   }

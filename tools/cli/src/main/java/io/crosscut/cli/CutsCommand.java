@@ -1,6 +1,5 @@
 package io.crosscut.cli;
 
-import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.decision.DecisionClient;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.Durations;
@@ -21,38 +20,18 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       CutsListCommand.class,
       CutsShowCommand.class,
-      CutsCommand.HoldCut.class,
+      CutsHoldCommand.class,
       CutsCommand.ReleaseCut.class
     },
     footerHeading = "%nExample:%n",
     footer = "  crosscut cuts list --config crosscut.toml")
 final class CutsCommand {
-  /** The result of {@code cuts hold}. */
-  record HoldReport(long epoch, boolean held) {}
-
   /**
    * The result of {@code cuts release}.
    *
    * @param gracePeriodS the time until the cut expires, if it is older than the retention
    */
   record ReleaseReport(long epoch, boolean held, boolean expired, @Nullable Double gracePeriodS) {}
-
-  @Command(
-      name = "hold",
-      description =
-          "Keeps a cut restorable until it is released. Once the cut is older than the retention,"
-              + " each standby stores a full copy of it.",
-      footerHeading = "%nExample:%n",
-      footer = "  crosscut cuts hold 1200 --config crosscut.toml")
-  static final class HoldCut extends SingleCutCommand {
-    @Override
-    void processCut(CatalogClient catalog, long epoch) throws IOException {
-      try (DecisionClient decisions = new DecisionClient(configOption.readConfig())) {
-        decisions.holdCut(epoch);
-        reportOption.printReport(new HoldReport(epoch, true), _ -> "Cut " + epoch + " is held.");
-      }
-    }
-  }
 
   @Command(
       name = "release",
@@ -70,10 +49,22 @@ final class CutsCommand {
         description = "Expires such a cut at once, to free disk space. This cannot be undone.")
     boolean expiresNow;
 
+    @Option(names = "--before-end", description = "Also releases a hold whose end has not come.")
+    boolean releasesBeforeEnd;
+
     @Override
     public Integer call() throws IOException {
       try (DecisionClient decisions = new DecisionClient(configOption.readConfig())) {
         CatalogView before = decisions.readCatalog();
+        HoldDescription hold = HoldDescription.create(before.retention(), epoch);
+        if (hold.until() != null && !releasesBeforeEnd) {
+          throw new UsageException(
+              "cut "
+                  + epoch
+                  + " is held"
+                  + hold.formatTerms()
+                  + "; add --before-end to release it earlier");
+        }
         long gracePeriodMs =
             Math.min(
                 DecisionProtocol.MAX_GRACE_PERIOD.toMillis(),

@@ -3,6 +3,7 @@ package io.crosscut.cli;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.Cut;
+import io.crosscut.admin.CutCatalog;
 import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.RestorableCuts;
 import io.crosscut.platform.UsageException;
@@ -19,14 +20,16 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code crosscut cuts list}. */
 @Command(
     name = "list",
     description = "Shows the restorable range with its gaps and holds, and the newest cuts.",
+    footerHeading = "%nExample:%n",
     footer = "  crosscut cuts list --config crosscut.toml --limit 50")
-final class CutsListCommand extends ClusterCommand implements Callable<Integer> {
+final class CutsListCommand implements Callable<Integer> {
   private static final int MAX_LIMIT = 10_000;
 
   record Summary(
@@ -44,6 +47,7 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
    * The report.
    *
    * @param oldestEpoch the oldest saved cut from {@code floorEpoch} on, or 0 if none is saved
+   * @param archived the restorable cuts that the archive has
    * @param lost the saved cuts of which no reachable standby has an intact copy
    * @param leases the cuts that a restore or a follower uses, and those in the grace period of a
    *     release
@@ -54,9 +58,11 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
       boolean newerCutsMayExist,
       long floorEpoch,
       List<Range> restorable,
+      List<Range> archived,
       List<Range> gaps,
       List<Range> lost,
       List<Long> holds,
+      List<HoldDescription> holdDetails,
       List<Long> leases,
       List<Flag> breaks,
       List<Summary> cuts) {}
@@ -78,28 +84,31 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
       description = "With --json, adds the marker and hash chain of each stream to each cut.")
   boolean includesMarkers;
 
+  @Mixin BackupOptions backupOptions;
+  @Mixin ReportOption reportOption;
+
   @Override
   public Integer call() throws IOException {
     if (limit < 1 || limit > MAX_LIMIT) {
       throw new UsageException(
           "--limit is " + limit + "; use 1 to " + MAX_LIMIT + ", and --from for further pages");
     }
-    try (CatalogClient catalog = new CatalogClient(configOption.readConfig()).acceptLastStandby()) {
+    try (CutCatalog catalog =
+        backupOptions.openCatalog(config -> new CatalogClient(config).acceptLastStandby())) {
+      backupOptions.findWarning().ifPresent(reportOption::printWarning);
       reportOption.printReport(
-          catalog.readUnexpiredCuts(cuts -> createListing(catalog, cuts)),
-          CutsListCommand::formatListing);
+          catalog.readUnexpiredCuts(cuts -> createListing(catalog, cuts)), this::formatListing);
     }
     return Main.EXIT_SUCCESS;
   }
 
-  private Listing createListing(CatalogClient catalog, RestorableCuts restorable)
-      throws IOException {
+  private Listing createListing(CutCatalog catalog, RestorableCuts restorable) throws IOException {
     if (firstEpoch != null) {
       restorable.requireRestorable(firstEpoch);
     }
     Retention retention = restorable.retention();
     IntervalSet epochs = restorable.getRestorableEpochs();
-    IntervalSet untrackedCuts = catalog.readWatermark().watermark().untrackedCuts();
+    IntervalSet untrackedCuts = catalog.readHistory().watermark().untrackedCuts();
     List<Summary> summaries = new ArrayList<>();
     catalog.visitCuts(
         selectPage(epochs, firstEpoch, limit),
@@ -118,15 +127,23 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
                   includesMarkers ? cut.streams() : List.of()));
         });
     return new Listing(
-        Math.min(epochs.findFirstPresent(retention.floorEpoch()), epochs.getLast()),
+        Math.min(epochs.findFirstPresent(restorable.findFloorEpoch()), epochs.getLast()),
         epochs.getLast(),
-        !restorable.confirmed(),
-        retention.floorEpoch(),
+        !restorable.confirmed() || backupOptions.isArchiveAlone(),
+        restorable.findFloorEpoch(),
         epochs.listRanges(),
+        retention
+            .listArchivedCuts()
+            .unite(restorable.archivedEpochs())
+            .intersect(epochs)
+            .listRanges(),
         restorable.listGaps(),
         restorable.lost().getEpochs().listRanges(),
-        retention.heldEpochs(),
-        retention.leasedEpochs(),
+        retention.listHolds(),
+        retention.listHolds().stream()
+            .map(epoch -> HoldDescription.create(retention, epoch))
+            .toList(),
+        retention.listLeases(),
         restorable.flags().flags(),
         summaries);
   }
@@ -148,9 +165,9 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
     return page;
   }
 
-  private static String formatListing(Listing listing) {
+  private String formatListing(Listing listing) {
     String caveat =
-        listing.newerCutsMayExist()
+        listing.newerCutsMayExist() && !backupOptions.isArchiveAlone()
             ? " Only one standby answered, or the others are recovering, so newer cuts may exist."
             : "";
     String lost =
@@ -169,8 +186,14 @@ final class CutsListCommand extends ClusterCommand implements Callable<Integer> 
                     ? ", except as listed"
                     : listing.gaps().isEmpty() ? "" : ", except for the gaps",
                 caveat,
-                formatRanges("Gaps", listing.gaps()) + lost,
-                formatValues("Held", listing.holds()),
+                formatRanges("In the archive", listing.archived())
+                    + formatRanges("Gaps", listing.gaps())
+                    + lost,
+                formatValues("Held", listing.holds())
+                    + listing.holdDetails().stream()
+                        .filter(hold -> !hold.formatTerms().isEmpty())
+                        .map(hold -> "  " + hold.epoch() + hold.formatTerms() + "\n")
+                        .collect(Collectors.joining()),
                 formatValues("Leased by a restore or follower, or just released", listing.leases()),
                 listing.breaks().stream()
                     .map(CutsListCommand::formatFlag)

@@ -2,24 +2,54 @@ package io.crosscut.cli;
 
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.Cut;
+import io.crosscut.admin.CutCatalog;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.restore.directory.CutSelection;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 /** {@code crosscut cuts show}. */
 @Command(
     name = "show",
     description = "Shows one cut with the marker position and hash chain of each stream.",
+    footerHeading = "%nExample:%n",
     footer = "  crosscut cuts show 1200 --config crosscut.toml")
-final class CutsShowCommand extends SingleCutCommand {
+final class CutsShowCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "EPOCH", description = "An epoch number, or latest.")
+  CutArgument cutArgument;
+
+  @Mixin BackupOptions backupOptions;
+  @Mixin ReportOption reportOption;
+
   @Override
-  void processCut(CatalogClient catalog, long epoch) throws IOException {
-    reportOption.printReport(
+  public Integer call() throws IOException {
+    ClusterConfig config = backupOptions.readConfig();
+    CutSelection selection = new CutSelection(cutArgument.epoch(), /* time= */ null);
+    try (CutCatalog catalog =
+        backupOptions.openCatalog(_ -> new CatalogClient(config).acceptLastStandby())) {
+      backupOptions.findWarning().ifPresent(reportOption::printWarning);
+      printCut(catalog, selection.resolveEpoch(config, catalog, reportOption));
+    }
+    return Main.EXIT_SUCCESS;
+  }
+
+  private void printCut(CutCatalog catalog, long epoch) throws IOException {
+    CutReport report =
         CutReport.create(
             catalog.readCut(epoch),
             catalog.readRestorableCuts(),
-            catalog.readWatermark().watermark().untrackedCuts()),
-        CutsShowCommand::formatCut);
+            catalog.readHistory().watermark().untrackedCuts());
+    reportOption.printReport(
+        new CutReport(
+            report.cut(),
+            report.held(),
+            report.untracked(),
+            backupOptions.completeCaveats(report.caveats())),
+        _ -> formatCut(report));
   }
 
   private static String describeUntrackedWrites(CutReport report) {

@@ -5,11 +5,14 @@ import io.crosscut.audit.drill.ColdCopyWriter;
 import io.crosscut.audit.drill.Drill;
 import io.crosscut.audit.drill.DrillOptions;
 import io.crosscut.audit.drill.DrillReport;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.DestinationFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -20,9 +23,9 @@ import picocli.CommandLine.Option;
 @Command(
     name = "drill",
     description =
-        "Restores a cut to scratch space while backup goes on, starts the services on it, verifies"
-            + " them, prints a report for an auditor, and deletes the copy. Exits with 1 if a check"
-            + " fails.",
+        "Restores a cut to scratch space while backup goes on, starts the stand-ins or PostgreSQL"
+            + " on it, verifies it, prints a report for an auditor, and deletes the copy. Exits"
+            + " with 1 if a check fails.",
     footer = "  crosscut drill --config crosscut.toml --scratch /var/tmp | tee drill.md")
 final class DrillCommand extends ClusterCommand implements Callable<Integer> {
 
@@ -60,6 +63,14 @@ final class DrillCommand extends ClusterCommand implements Callable<Integer> {
       description = "Requires the digest that an earlier restore or drill of --cut reported.")
   @Nullable String expectedDigest;
 
+  @Option(
+      names = "--destination",
+      paramLabel = "FILE",
+      description =
+          "Also loads each Kafka or S3 source into the empty server that this file names, as"
+              + " 'restore' does. The data stays there.")
+  @Nullable Path destinationFile;
+
   @Mixin FlaggedCutOption flaggedCutOption;
 
   @Override
@@ -70,6 +81,8 @@ final class DrillCommand extends ClusterCommand implements Callable<Integer> {
           "--expect-digest needs 64 hexadecimal digits, and the epoch of that digest as --cut");
     }
     ClusterConfig config = configOption.readConfig();
+    List<SourceConfig> destinations =
+        destinationFile == null ? null : DestinationFile.readTables(destinationFile);
     DrillOptions options =
         new DrillOptions(
             cut.epoch(),
@@ -79,12 +92,12 @@ final class DrillCommand extends ClusterCommand implements Callable<Integer> {
             expectedDigest,
             flaggedCutOption.getPolicy(),
             new VersionOption().getVersion()[0]);
-    try (CatalogClient catalog = new CatalogClient(config)) {
+    try (CatalogClient catalog = new CatalogClient(config).includeArchivedCuts()) {
       DrillReport report =
           Drill.runDrill(
               config,
               catalog,
-              new ColdCopyWriter(config, catalog, reportOption),
+              new ColdCopyWriter(config, catalog, destinations, reportOption),
               options,
               reportOption::printProgress);
       reportOption.printReport(report, DrillReport::formatMarkdown);

@@ -60,6 +60,7 @@ final class FollowCommand extends ClusterCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = configOption.readConfig();
+    SourceKinds.requirePromotable(config);
     // The directory is closed first, because a promotion waits for its lock.
     try (CatalogClient catalog = new CatalogClient(config);
         ConfigWatcher _ = new ConfigWatcher(configOption.file, config, catalog::updateConfig);
@@ -77,6 +78,7 @@ final class FollowCommand extends ClusterCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(lease::releaseLease, "lease-release"));
       FollowerControl control = new FollowerControl(outputDirectory);
       control.lockForFollower(directory);
+      catalog.declareRead("follow", "into " + OutputPaths.describeLocation(outputDirectory));
       Restorer restorer = directory.createRestorer(catalog, deltas);
       try (RestoreProgress progress = new RestoreProgress("Catching up", restorer, reportOption)) {
         new Follower(

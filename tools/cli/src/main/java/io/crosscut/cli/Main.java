@@ -49,25 +49,39 @@ public final class Main {
 
   /** The commands that compress or decompress frames. */
   private static final Set<String> FRAME_COMMANDS =
-      Set.of("agent", "standby", "restore", "verify", "follow", "promote", "drill", "stranded");
+      Set.of(
+          "agent",
+          "standby",
+          "restore",
+          "verify",
+          "follow",
+          "host",
+          "promote",
+          "drill",
+          "stranded");
 
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           StatusCommand.class,
           EndpointsCommand.class,
           CutsCommand.class,
+          ArchiveCommand.class,
           RestoreCommand.class,
           VerifyCommand.class,
           FollowCommand.class,
+          UnfollowCommand.class,
+          HostCommand.class,
           PromoteCommand.class,
           AdoptCommand.class,
           RecoverCommand.class,
           StrandedCommand.class,
           DrillCommand.class,
+          AuditCommand.class,
           WaitCommand.class,
           DumpCommand.class,
           TopologyCommand.class,
           ReseedCommand.class,
+          DependentsCommand.class,
           AcknowledgeCommand.class,
           RetentionCommand.class,
           InitCommand.class,

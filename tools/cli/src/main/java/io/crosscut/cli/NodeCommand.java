@@ -1,5 +1,6 @@
 package io.crosscut.cli;
 
+import io.crosscut.connector.Connectors;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
@@ -7,11 +8,14 @@ import io.crosscut.platform.Platform;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.tls.Credentials;
 import io.crosscut.protocol.transport.SystemEventLoop;
+import io.crosscut.restore.fleet.PrestartedNodes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -42,6 +46,10 @@ public abstract class NodeCommand implements Callable<Integer> {
   @Option(names = CliExtension.EMULATION_OPTION, hidden = true)
   @Nullable Path emulationDirectory;
 
+  /** Set by {@code host}; see {@link PrestartedNodes}. */
+  @Option(names = PrestartedNodes.OPTION, hidden = true)
+  @Nullable Path prestartConfigFile;
+
   private HostDecorator host = new HostDecorator() {};
 
   /** Runs the node, and returns the failure that ended it. */
@@ -50,6 +58,14 @@ public abstract class NodeCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws Exception {
+    if (prestartConfigFile != null) {
+      ClusterConfig otherConfig = ConfigFiles.read(prestartConfigFile);
+      Connectors.validateSources(otherConfig, List.of());
+      loadClasses(otherConfig);
+      if (System.in.read() < 0) {
+        return Main.EXIT_SUCCESS;
+      }
+    }
     ClusterConfig config = configOption.readConfig(name);
     if (emulationDirectory != null) {
       host =
@@ -59,6 +75,11 @@ public abstract class NodeCommand implements Callable<Integer> {
     Throwable failure =
         runNode(config, host.decorateClock(new SystemClock()), host.decorateDisk(new SystemDisk()));
     throw failure instanceof Exception exception ? exception : new IllegalStateException(failure);
+  }
+
+  /** Does the part of the start that has no effect, with the configuration of another timeline. */
+  void loadClasses(ClusterConfig otherConfig) throws IOException {
+    var _ = Credentials.loadNode(otherConfig, name);
   }
 
   /** Returns the number of threads that take the socket work off the event loop. */

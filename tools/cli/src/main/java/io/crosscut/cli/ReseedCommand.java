@@ -1,6 +1,7 @@
 package io.crosscut.cli;
 
 import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange;
@@ -31,12 +32,28 @@ final class ReseedCommand extends ClusterCommand implements Callable<Integer> {
       description = "The name of the source's [[standin]] table.")
   String source;
 
+  @Option(
+      names = "--accept-empty",
+      description =
+          "Also accepts a diverged source that is empty, although the backup has its data."
+              + " 'crosscut restore --source' gets that data back.")
+  boolean acceptsEmpty;
+
   @Override
   public Integer call() throws IOException {
+    ClusterConfig config = configOption.readConfig();
     Topology topology =
-        coordinatorOptions.commitChange(configOption.readConfig(), this::createChange).after();
-    if (topology.findSource(topology.timeline(), source).orElseThrow().state()
-        == SourceHistory.State.DIVERGED) {
+        coordinatorOptions
+            .commitChange(config, current -> createChange(current, acceptsEmpty))
+            .after();
+    if (!acceptsEmpty && isDiverged(topology)) {
+      EmptySourceCheck.requireNoEmptyReplacement(config, source, coordinatorOptions.timeout);
+      topology =
+          coordinatorOptions
+              .commitChange(config, current -> createChange(current, /* acceptsBreak= */ true))
+              .after();
+    }
+    if (isDiverged(topology)) {
       throw new IOException(
           "source '"
               + source
@@ -49,7 +66,13 @@ final class ReseedCommand extends ClusterCommand implements Callable<Integer> {
     return Main.EXIT_SUCCESS;
   }
 
-  private Optional<TopologyChange> createChange(Topology topology) {
+  private boolean isDiverged(Topology topology) {
+    return topology.findSource(topology.timeline(), source).orElseThrow().state()
+        == SourceHistory.State.DIVERGED;
+  }
+
+  /** Returns empty for a source with a break, unless {@code acceptsBreak}. */
+  private Optional<TopologyChange> createChange(Topology topology, boolean acceptsBreak) {
     SourceHistory history =
         topology
             .findSource(topology.timeline(), source)
@@ -62,6 +85,8 @@ final class ReseedCommand extends ClusterCommand implements Callable<Integer> {
                             + topology.listCurrentSources().stream()
                                 .map(SourceHistory::getName)
                                 .toList()));
-    return Optional.of(RequestReseed.fromHistory(history));
+    return history.isCurrentGenerationBroken() && !acceptsBreak
+        ? Optional.empty()
+        : Optional.of(RequestReseed.fromHistory(history));
   }
 }

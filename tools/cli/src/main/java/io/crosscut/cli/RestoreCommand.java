@@ -1,10 +1,12 @@
 package io.crosscut.cli;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.CutCatalog;
 import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.RestorePlan;
@@ -16,12 +18,15 @@ import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.config.DestinationFile;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.restore.DataSelection;
 import io.crosscut.restore.directory.AppliedCut;
 import io.crosscut.restore.directory.ColdRestore;
 import io.crosscut.restore.directory.CutSelection;
 import io.crosscut.restore.directory.RestoreDirectory;
+import io.crosscut.restore.directory.SourceRebuild;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,9 +45,11 @@ import picocli.CommandLine.Option;
     name = "restore",
     description =
         "Writes a saved cut into new data directories for the three services. Needs only two"
-            + " standbys. Run the same command again to continue an interrupted restore.",
+            + " standbys, or the archive and its key. Run the same command again to continue an"
+            + " interrupted restore.",
+    footerHeading = "%nExample:%n",
     footer = "  crosscut restore --config crosscut.toml --cut latest --output restored")
-final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
+final class RestoreCommand implements Callable<Integer> {
   static final class Selection {
     @Option(names = "--cut", paramLabel = "latest|EPOCH", description = "The cut to restore.")
     CutArgument cut = new CutArgument(null);
@@ -79,16 +86,34 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
 
   private static final String NOTHING_WRITTEN = "Nothing was written";
 
-  @ArgGroup(multiplicity = "1")
-  Selection selection;
+  @ArgGroup @Nullable Selection chosenCut;
+
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description =
+          "Rebuilds this source of the running cluster from its newest stored data, and lists the"
+              + " writes that depend on lost ones. Run it on the source's new host.")
+  @Nullable String sourceName;
+
+  @Option(
+      names = "--timeout",
+      defaultValue = "15s",
+      paramLabel = "DURATION",
+      description =
+          "With --source, how long to wait for status to show it as lost, and for the coordinators."
+              + " Default: ${DEFAULT-VALUE}.")
+  Duration timeout;
 
   @Option(
       names = "--output",
       converter = OutputPathConverter.class,
-      required = true,
       paramLabel = "DIR",
-      description = "An absent or empty directory, or that of an interrupted restore.")
-  Path outputDirectory;
+      description =
+          "An absent or empty directory, or that of an interrupted restore. With --source, the"
+              + " directory for the list and for data without a data_directory; default:"
+              + " rebuild-NAME.")
+  @Nullable Path outputOption;
 
   @Option(
       names = "--destination",
@@ -105,6 +130,19 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
       description = "Reads only from these standbys. The lease is requested from all.")
   Set<String> standbyNames = new LinkedHashSet<>();
 
+  @Option(
+      names = "--stream",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Restores only these streams. The result is not causally closed.")
+  Set<String> streams = new LinkedHashSet<>();
+
+  @Option(
+      names = "--key-prefix",
+      paramLabel = "TEXT",
+      description = "Restores only the rows and objects whose key starts with this, and no queue.")
+  String keyPrefix = "";
+
   @Option(names = "--dry-run", description = "Shows the chosen cut and writes nothing.")
   boolean dryRun;
 
@@ -117,9 +155,25 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
 
   @Mixin FlaggedCutOption flaggedCutOption;
 
+  @Mixin BackupOptions backupOptions;
+  @Mixin ReportOption reportOption;
+
   @Override
   public Integer call() throws IOException {
-    ClusterConfig config = configOption.readConfig();
+    if (sourceName != null) {
+      rebuildSource(sourceName);
+      return Main.EXIT_SUCCESS;
+    }
+    if (chosenCut == null || outputOption == null) {
+      throw new UsageException(
+          "restore needs --output and either --cut or --time, or else --source");
+    }
+    Selection selection = chosenCut;
+    Path outputDirectory = outputOption;
+    ClusterConfig config = backupOptions.readConfig();
+    if (backupOptions.isArchiveAlone() && !standbyNames.isEmpty()) {
+      throw new UsageException("--archive reads no standby; omit --from");
+    }
     List<StandbyConfig> standbys =
         standbyNames.isEmpty()
             ? config.standbys()
@@ -132,10 +186,13 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
       boolean isResumed = directory.hasState();
       Instant endedAt;
       CutCaveats caveats;
-      try (CatalogClient catalog = new CatalogClient(config, standbys).acceptLastStandby()) {
+      try (CutCatalog catalog =
+          backupOptions.openCatalog(_ -> new CatalogClient(config, standbys).acceptLastStandby())) {
         Long requestedEpoch = selection.cut.epoch();
-        if (requestedEpoch != null && !standbyNames.isEmpty()) {
-          catalog.acceptDroppedCut(requestedEpoch);
+        if (requestedEpoch != null
+            && !standbyNames.isEmpty()
+            && catalog instanceof CatalogClient client) {
+          client.acceptDroppedCut(requestedEpoch);
         }
         ColdRestore restore =
             new ColdRestore(
@@ -143,12 +200,11 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
                 catalog,
                 directory,
                 new CutSelection(selection.cut.epoch(), selection.time),
+                getDataSelection(),
                 reportOption);
         long epoch = restore.selectEpoch();
         if (dryRun) {
-          RestorePlan plan = catalog.planRestore(epoch);
-          directory.validateDestinations(config, plan);
-          printPlan(catalog, plan);
+          printPlan(catalog, restore.planRestore(epoch));
           return Main.EXIT_SUCCESS;
         }
         if (!isResumed) {
@@ -181,8 +237,66 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
     return Main.EXIT_SUCCESS;
   }
 
+  private DataSelection getDataSelection() {
+    return new DataSelection(streams, keyPrefix);
+  }
+
+  private void rebuildSource(String name) throws IOException {
+    if (destinationFile != null
+        || !standbyNames.isEmpty()
+        || readsBack
+        || getDataSelection().isPartial()
+        || backupOptions.isArchiveAlone()) {
+      throw new UsageException(
+          "--source restores into the source's own table, and takes none of --archive,"
+              + " --destination, --from, --key-prefix, --read-back and --stream");
+    }
+    Selection selection = requireNonNullElse(chosenCut, new Selection());
+    SourceRebuild.Result result =
+        new SourceRebuild(
+                backupOptions.readConfig(),
+                name,
+                new CutSelection(selection.cut.epoch(), selection.time),
+                requireNonNullElse(outputOption, Path.of("rebuild-" + name)),
+                timeout,
+                reportOption)
+            .rebuildSource(dryRun);
+    reportOption.printReport(result, RestoreCommand::formatRebuild);
+  }
+
+  private static String describeResumption(SourceRebuild.Result result) {
+    if (result.needsReseed()) {
+      return "\nStart the service and its agent. Once status shows 'diverged', run 'crosscut reseed --source %s' to resume the backup."
+          .formatted(result.source());
+    }
+    return result.dataDirectory() == null
+        ? "\nThe backup resumes."
+        : "\nStart the service and its agent, and the backup resumes.";
+  }
+
+  private static String formatRebuild(SourceRebuild.Result result) {
+    String subject =
+        "source '%s' as of epoch %d, which ended at %s, in %s"
+            .formatted(
+                result.source(),
+                result.epoch(),
+                result.endedAt(),
+                requireNonNullElse(result.dataDirectory(), "its server"));
+    return result.dependents() == null
+        ? "Would rebuild " + subject + ". Nothing was written."
+        : "Rebuilt "
+            + subject
+            + ".\n"
+            + WriteListText.formatDependents(result.dependents())
+            + describeResumption(result)
+            + " New cuts are flagged until you have repaired the dependent writes, which 'crosscut"
+            + " dependents --cut "
+            + result.epoch()
+            + "' lists again, and run 'crosscut acknowledge'.";
+  }
+
   private CutCaveats readAcceptedCaveats(
-      CatalogClient catalog, long epoch, List<HistoryBreak> knownBreaks) throws IOException {
+      CutCatalog catalog, long epoch, List<HistoryBreak> knownBreaks) throws IOException {
     CutCaveats caveats = catalog.readCaveats(epoch, knownBreaks);
     flaggedCutOption
         .getPolicy()
@@ -207,7 +321,7 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
    * A restore that has written all data can finish without the standbys, and after its cut's
    * expiry.
    */
-  private static @Nullable Instant findEndTime(CatalogClient catalog, long epoch) {
+  private static @Nullable Instant findEndTime(CutCatalog catalog, long epoch) {
     try {
       return catalog.readCut(epoch).endedAt();
     } catch (IOException | UsageException _) {
@@ -215,19 +329,18 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
     }
   }
 
-  private void printPlan(CatalogClient catalog, RestorePlan restorePlan) throws IOException {
+  private void printPlan(CutCatalog catalog, RestorePlan restorePlan) throws IOException {
     long epoch = restorePlan.epoch();
     CutCaveats caveats = readAcceptedCaveats(catalog, epoch, restorePlan.breaks());
-    caveats.listWarnings(epoch).forEach(reportOption::printWarningOnce);
     reportOption.printReport(
-        new Plan(epoch, catalog.readCut(epoch).endedAt(), caveats, true),
+        new Plan(epoch, catalog.readCut(epoch).endedAt(), reportCaveats(epoch, caveats), true),
         plan ->
-            "Would restore cut "
-                + epoch
+            "Would restore "
+                + describeData(epoch)
                 + ", which ended at "
                 + plan.endedAt()
                 + ", into "
-                + outputDirectory
+                + outputOption
                 + ". Nothing was written.");
   }
 
@@ -237,7 +350,6 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
       CutCaveats caveats,
       long durationNanos,
       boolean isResumed) {
-    caveats.listWarnings(cut.epoch()).forEach(reportOption::printWarningOnce);
     reportOption.printReport(
         new Result(
             cut.epoch(),
@@ -246,20 +358,35 @@ final class RestoreCommand extends ClusterCommand implements Callable<Integer> {
             cut.byteCount(),
             NANOSECONDS.toMillis(durationNanos) / 1e3,
             isResumed,
-            caveats),
+            reportCaveats(cut.epoch(), caveats)),
         result ->
             String.format(
                 Locale.ROOT,
-                "Restored cut %d: %,d bytes in %.1f s%s.%nDigest: %s%n%s",
-                result.epoch(),
+                "Restored %s: %,d bytes in %.1f s%s.%nDigest: %s%n%s",
+                describeData(result.epoch()),
                 result.bytes(),
                 result.durationS(),
                 isResumed ? " (resumed)" : "",
                 result.digest(),
-                describeNextStep()));
+                describeNextStep() + caveats.formatUntrackedNote()));
+  }
+
+  /** Prints the warnings, and returns the caveats for the report. */
+  private CutCaveats reportCaveats(long epoch, CutCaveats caveats) {
+    caveats.listWarnings(epoch).forEach(reportOption::printWarningOnce);
+    backupOptions.findWarning().ifPresent(reportOption::printWarningOnce);
+    return backupOptions.completeCaveats(caveats);
+  }
+
+  private String describeData(long epoch) {
+    DataSelection selection = getDataSelection();
+    return selection.isPartial()
+        ? "a part (%s) of cut %d".formatted(selection.formatOptions(), epoch)
+        : "cut " + epoch;
   }
 
   private String describeNextStep() {
+    Path outputDirectory = requireNonNull(outputOption);
     return destinationFile == null
         ? "Start the services with: crosscut local up --dir "
             + OutputPaths.quoteForShell(outputDirectory)

@@ -10,6 +10,7 @@ import io.crosscut.standin.StandinConfig;
 import io.crosscut.standin.StandinServer;
 import io.crosscut.standin.log.ControlBlockDirectory;
 import io.crosscut.standin.log.MappedControlBlockDirectory;
+import io.crosscut.standin.store.StoreLibrary;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,6 +34,11 @@ final class StandinCommand extends NodeCommand {
   /** Set by {@code bench}, which measures how long writes wait on backup. */
   @Option(names = CliExtension.ACCESS_TIMES_OPTION, hidden = true)
   @Nullable Path accessTimesDirectory;
+
+  @Override
+  void loadClasses(ClusterConfig otherConfig) throws IOException {
+    StoreLibrary.preloadLibrary();
+  }
 
   @Override
   protected Throwable runNode(ClusterConfig config, Clock clock, Disk disk) throws IOException {

@@ -1,9 +1,11 @@
 package io.crosscut.cli;
 
 import io.crosscut.admin.CatalogClient;
+import io.crosscut.audit.stranded.DroppedRecordReader;
 import io.crosscut.audit.stranded.FinalCut;
 import io.crosscut.audit.stranded.StrandedLister;
 import io.crosscut.audit.stranded.StrandedReport;
+import io.crosscut.connector.audit.StrandedWriteReader.DroppedRecords;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;
@@ -55,26 +57,36 @@ final class StrandedCommand extends ClusterCommand implements Callable<Integer> 
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = configOption.readConfig();
-    StrandedLister lister = new StrandedLister(config, findFinalCut(config), includesValues);
+    if (finalEpoch == null) {
+      try (CatalogClient catalog = new CatalogClient(config)) {
+        return listWrites(
+            config,
+            readFinalCut(catalog, config.getTimeline()),
+            new DroppedRecordReader(catalog, config.getTimeline()));
+      }
+    }
+    if (finalEpoch < 1) {
+      throw new UsageException(
+          "--cut is " + finalEpoch + "; pass the epoch that 'crosscut promote' printed");
+    }
+    return listWrites(config, FinalCut.fromEpoch(finalEpoch), DroppedRecords.NONE);
+  }
+
+  private int listWrites(ClusterConfig config, FinalCut cut, DroppedRecords droppedRecords)
+      throws IOException {
+    StrandedLister lister = new StrandedLister(config, cut, includesValues);
     for (Path directory : mergedDirectories) {
       lister.mergeListing(directory);
     }
-    StrandedReport report = lister.writeListing(outputDirectory);
+    StrandedReport report = lister.writeListing(outputDirectory, droppedRecords);
     reportOption.printReport(
         report, _ -> report.formatText() + " It is in " + outputDirectory + ".");
     return report.complete() ? Main.EXIT_SUCCESS : Main.EXIT_FAILURE;
   }
 
-  private FinalCut findFinalCut(ClusterConfig config) throws IOException {
-    if (finalEpoch != null) {
-      if (finalEpoch < 1) {
-        throw new UsageException(
-            "--cut is " + finalEpoch + "; pass the epoch that 'crosscut promote' printed");
-      }
-      return FinalCut.fromEpoch(finalEpoch);
-    }
-    try (CatalogClient catalog = new CatalogClient(config)) {
-      return FinalCut.readFrom(catalog, config.getTimeline());
+  private static FinalCut readFinalCut(CatalogClient catalog, int timeline) throws IOException {
+    try {
+      return FinalCut.readFrom(catalog, timeline);
     } catch (IOException e) {
       throw new IOException(
           e.getMessage() + "; start two standbys, or pass the final cut as --cut", e);

@@ -15,10 +15,18 @@ final class VersionOption implements IVersionProvider {
       description = "Shows the version.")
   boolean versionRequested;
 
-  /** The version comes from the jar's manifest, which a directory of classes lacks. */
+  /**
+   * The version comes from the jar's manifest, which a directory of classes lacks. The launcher
+   * passes the commit.
+   */
   @Override
   public String[] getVersion() {
     String version = VersionOption.class.getPackage().getImplementationVersion();
-    return new String[] {"crosscut " + requireNonNullElse(version, "(unpackaged)")};
+    String commit = System.getProperty("crosscut.commit", "");
+    return new String[] {
+      "crosscut %s (commit %s)"
+          .formatted(
+              requireNonNullElse(version, "unpackaged"), commit.isEmpty() ? "unknown" : commit)
+    };
   }
 }

@@ -10,8 +10,10 @@ import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +24,11 @@ public final class BackgroundLease implements AutoCloseable {
   private final DecisionClient decisions;
   private final TaskScope scope = new TaskScope(Executors.newVirtualThreadPerTaskExecutor());
   private final Future<Lease> lease;
+
+  /** Completes with the lease, which an advance can precede. */
+  private final CompletableFuture<Lease> acquisition = new CompletableFuture<>();
+
+  private final AtomicLong advancedEpoch = new AtomicLong();
   private boolean isReleased;
 
   /**
@@ -42,6 +49,7 @@ public final class BackgroundLease implements AutoCloseable {
                 try {
                   Lease acquired = decisions.acquireLease(cutEpoch.call(), purpose);
                   acquired.watchProgress(deltas::getReadCount);
+                  acquisition.complete(acquired);
                   return acquired;
                 } catch (CatalogUnavailableException e) {
                   if (!hasWarned) {
@@ -57,7 +65,9 @@ public final class BackgroundLease implements AutoCloseable {
 
   /** Declares that only the deltas after cut {@code epoch} are still needed. */
   public void advanceTo(long epoch) {
-    findLease().ifPresent(acquired -> acquired.advance(epoch));
+    if (advancedEpoch.getAndSet(epoch) == 0 || acquisition.isDone()) {
+      var _ = acquisition.thenAccept(acquired -> acquired.advance(advancedEpoch.get()));
+    }
   }
 
   private Optional<Lease> findLease() {

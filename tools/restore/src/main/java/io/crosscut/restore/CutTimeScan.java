@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class CutTimeScan {
   private static final int PAGE_EPOCH_COUNT = 1024;
 
+  /** A page is read in batches, so that the cuts after the crossing are not read. */
+  private static final int BATCH_EPOCH_COUNT = 128;
+
   /** The greatest difference between times that still counts as agreement, besides one epoch. */
   private static final Duration TOLERANCE = Duration.ofSeconds(1);
 
@@ -74,10 +77,15 @@ final class CutTimeScan {
 
   /** Returns whether the scan has ended. */
   private boolean scanPage(IntervalSet page) throws IOException {
-    for (Cut cut : source.readCuts(page)) {
-      if (visitCut(cut)) {
-        return true;
+    for (IntervalSet remaining = page; !remaining.isEmpty(); ) {
+      long firstEpoch = remaining.findFirstPresent(0);
+      IntervalSet batch = IntervalSet.ofRange(firstEpoch, firstEpoch + BATCH_EPOCH_COUNT - 1);
+      for (Cut cut : source.readCuts(remaining.intersect(batch))) {
+        if (visitCut(cut)) {
+          return true;
+        }
       }
+      remaining = remaining.subtract(batch);
     }
     return false;
   }

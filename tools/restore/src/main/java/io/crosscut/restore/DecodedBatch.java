@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.MutationReader;
+import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.Futures;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.platform.codec.ByteWriter;
@@ -66,14 +67,20 @@ final class DecodedBatch implements Closeable {
   private final List<Segment> segments = new ArrayList<>();
   private final List<Future<Long>> blobSizes = new ArrayList<>();
   private final @Nullable DigestLog digestLog;
+  private final @Nullable RecordFilter filter;
   private final HashBuffers buffers = requireNonNullElseGet(IDLE_BUFFERS.poll(), HashBuffers::new);
   private final MutationHasher hasher = new MutationHasher(this::addDigestEntry);
   private long contentBytes;
   private long remainingSkipCount;
   private long recordBytes;
 
-  /** The commit adds the mutations to {@code digestLog}, unless that is null. */
-  DecodedBatch(SourceWriter.Batch records, @Nullable DigestLog digestLog) {
+  /**
+   * The commit adds the mutations to {@code digestLog}, unless that is null. The hash chains also
+   * cover the mutations that {@code filter} omits.
+   */
+  DecodedBatch(
+      SourceWriter.Batch records, @Nullable DigestLog digestLog, @Nullable RecordFilter filter) {
+    this.filter = filter;
     this.records = records;
     this.digestLog = digestLog;
   }
@@ -116,6 +123,7 @@ final class DecodedBatch implements Closeable {
   long decodeFrames(long skipCount, BlobCopier blobCopier, byte[] contentBuffer)
       throws IOException {
     remainingSkipCount = skipCount;
+    ByteWriter filteredRecord = new ByteWriter();
     for (Segment segment : segments) {
       for (Frame frame : segment.frames) {
         RecordBatch.readRecords(
@@ -126,13 +134,25 @@ final class DecodedBatch implements Closeable {
                 remainingSkipCount--;
                 return;
               }
-              addRecord(segment, streamIndex, bytes, offset, length);
-              if (!segment.manifest.blobs().isEmpty()) {
-                BlobExtent.findReferences(
-                    bytes,
-                    offset,
-                    length,
-                    blob -> blobSizes.add(blobCopier.startCopy(segment.manifest.getEpoch(), blob)));
+              hashRecord(segment, streamIndex, bytes, offset, length);
+              if (filter == null) {
+                storeRecord(segment, blobCopier, streamIndex, bytes, offset, length);
+                return;
+              }
+              filteredRecord.clear();
+              MutationReader.visitMutations(
+                  bytes,
+                  offset,
+                  length,
+                  filter.createVisitor(streamIndex, new MutationWriter(filteredRecord)));
+              if (filteredRecord.getSize() > 0) {
+                storeRecord(
+                    segment,
+                    blobCopier,
+                    streamIndex,
+                    filteredRecord.getArray(),
+                    0,
+                    filteredRecord.getSize());
               }
             });
       }
@@ -141,7 +161,7 @@ final class DecodedBatch implements Closeable {
     return remainingSkipCount;
   }
 
-  private void addRecord(Segment segment, int streamIndex, byte[] bytes, int offset, int length)
+  private void hashRecord(Segment segment, int streamIndex, byte[] bytes, int offset, int length)
       throws IOException {
     int streamCount = segment.manifest.chains().length;
     if (streamIndex >= streamCount) {
@@ -155,11 +175,23 @@ final class DecodedBatch implements Closeable {
     segment.recordCount++;
     buffers.chainInput.writeLong(streamIndex);
     buffers.chainInput.writeLong(Hashes.computeHash(bytes, offset, length));
+  }
+
+  private void storeRecord(
+      Segment segment, BlobCopier blobCopier, int streamIndex, byte[] bytes, int offset, int length)
+      throws IOException {
     records.acceptRecord(streamIndex, bytes, offset, length);
     if (digestLog != null) {
       MutationReader.visitMutations(bytes, offset, length, hasher.selectStream(streamIndex));
     }
     recordBytes += length;
+    if (!segment.manifest.blobs().isEmpty()) {
+      BlobExtent.findReferences(
+          bytes,
+          offset,
+          length,
+          blob -> blobSizes.add(blobCopier.startCopy(segment.manifest.getEpoch(), blob)));
+    }
   }
 
   private void addDigestEntry(long keyHigh, long keyLow, long entryHash) {

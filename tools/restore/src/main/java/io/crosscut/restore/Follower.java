@@ -44,6 +44,7 @@ public final class Follower {
   private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final CatalogClient catalog;
+  private final Restorer.Planner planner;
   private final Restorer restorer;
   private final HistoryCheck historyCheck;
   private final Listener listener;
@@ -55,7 +56,18 @@ public final class Follower {
 
   public Follower(
       CatalogClient catalog, Restorer restorer, HistoryCheck historyCheck, Listener listener) {
+    this(catalog, catalog::planRestore, restorer, historyCheck, listener);
+  }
+
+  /** Creates a follower of only those sources that the plans of {@code planner} have. */
+  public Follower(
+      CatalogClient catalog,
+      Restorer.Planner planner,
+      Restorer restorer,
+      HistoryCheck historyCheck,
+      Listener listener) {
     this.catalog = catalog;
+    this.planner = planner;
     this.restorer = restorer;
     this.historyCheck = historyCheck;
     this.listener = listener;
@@ -109,7 +121,7 @@ public final class Follower {
     try {
       long epoch = catalog.awaitSavedEpochAbove(appliedEpoch, SYNC_INTERVAL);
       if (epoch > appliedEpoch) {
-        return Optional.of(catalog.planRestore(epoch));
+        return Optional.of(planner.planRestore(epoch));
       }
       if (!catalog.readWatermark().confirmed()) {
         throw new IOException("only one standby answers, so no newer cut can be confirmed");

@@ -46,6 +46,7 @@ final class RangeApplier implements Closeable {
   private final DeltaReader reader;
   private final SourceWriter writer;
   private final @Nullable DigestLog digestLog;
+  private final @Nullable RecordFilter filter;
   private final Consumer<SourceProgress> progressListener;
   private final BlobCopier blobCopier;
   private final TaskScope decoders = new TaskScope(Executors.newVirtualThreadPerTaskExecutor());
@@ -59,15 +60,17 @@ final class RangeApplier implements Closeable {
       DeltaReader reader,
       SourceWriter writer,
       @Nullable DigestLog digestLog,
+      @Nullable RecordFilter filter,
       SourceProgress progress,
       Consumer<SourceProgress> progressListener) {
     this.reader = reader;
     this.writer = writer;
     this.digestLog = digestLog;
+    this.filter = filter;
     this.progress = progress;
     this.progressListener = progressListener;
     blobCopier = new BlobCopier(reader, writer, progress.sequence());
-    openBatch = new DecodedBatch(writer.createBatch(), digestLog);
+    openBatch = new DecodedBatch(writer.createBatch(), digestLog, filter);
     skipCount = progress.recordCount();
   }
 
@@ -115,7 +118,7 @@ final class RangeApplier implements Closeable {
     Future<Long> decoding = decoders.submitTask(() -> decodeBatch(batch, batchSkipCount));
     pendingBatches.addLast(new PendingBatch(batch, decoding));
     pendingBytes += batch.getContentBytes();
-    openBatch = new DecodedBatch(writer.createBatch(), digestLog);
+    openBatch = new DecodedBatch(writer.createBatch(), digestLog, filter);
     if (skipCount > 0) {
       skipCount = Futures.awaitResult(decoding);
     }

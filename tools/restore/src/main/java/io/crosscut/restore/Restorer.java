@@ -57,10 +57,20 @@ public final class Restorer {
   /** A source fails when its next data has been unavailable for {@code retryTimeout}. */
   public Restorer(
       Planner planner, DeltaReader reader, RestoreTarget target, Duration retryTimeout) {
+    this(planner, reader, target, retryTimeout, DataSelection.ALL);
+  }
+
+  /** Stores only {@code selection}, for which all plans must be. */
+  public Restorer(
+      Planner planner,
+      DeltaReader reader,
+      RestoreTarget target,
+      Duration retryTimeout,
+      DataSelection selection) {
     this.planner = planner;
     this.target = target;
     this.retryTimeout = retryTimeout;
-    sourceRestorer = new SourceRestorer(reader, target, counters);
+    sourceRestorer = new SourceRestorer(reader, target, counters, selection);
   }
 
   public ProgressCounters.Counts getProgress() {

@@ -9,6 +9,7 @@ import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.frame.SourceProgress;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Brings one source of a target from its stored progress to the end of its plan. */
@@ -16,8 +17,18 @@ public final class SourceRestorer {
   private final DeltaReader reader;
   private final RestoreTarget target;
   private final ProgressCounters counters;
+  private final DataSelection selection;
 
   public SourceRestorer(DeltaReader reader, RestoreTarget target, ProgressCounters counters) {
+    this(reader, target, counters, DataSelection.ALL);
+  }
+
+  SourceRestorer(
+      DeltaReader reader,
+      RestoreTarget target,
+      ProgressCounters counters,
+      DataSelection selection) {
+    this.selection = selection;
     this.reader = reader;
     this.target = target;
     this.counters = counters;
@@ -37,9 +48,14 @@ public final class SourceRestorer {
     SourceWriter writer = target.openSource(plan.source());
     SourceProgress progress = SourceProgress.readFrom(writer).orElse(null);
     List<DeltaRange> ranges = plan.ranges();
+    // A copy that has passed the stub continues without the archive.
+    if (ranges.getFirst().sequence().isStub()
+        && (progress == null || ranges.stream().noneMatch(containsProgress(progress)))) {
+      return applyPlan(
+          new SourcePlan(plan.source(), DeltaRange.resolveStub(reader, ranges)), digestLog);
+    }
     if (progress != null) {
-      SourceProgress stored = progress;
-      ranges = ranges.stream().dropWhile(range -> !range.containsProgress(stored)).toList();
+      ranges = ranges.stream().dropWhile(containsProgress(progress).negate()).toList();
       if (ranges.isEmpty()) {
         target.deleteSource(plan.source().name());
         return applyPlan(plan, digestLog);
@@ -55,11 +71,20 @@ public final class SourceRestorer {
       counters.updateSource(plan, progress);
       try (RangeApplier applier =
           new RangeApplier(
-              reader, writer, startedLog, progress, next -> counters.updateSource(plan, next))) {
+              reader,
+              writer,
+              startedLog,
+              selection.createFilter(plan.source()),
+              progress,
+              next -> counters.updateSource(plan, next))) {
         progress = applier.applyDeltasThrough(range.last());
       }
     }
     return writer;
+  }
+
+  private static Predicate<DeltaRange> containsProgress(SourceProgress progress) {
+    return range -> range.containsProgress(progress);
   }
 
   /**

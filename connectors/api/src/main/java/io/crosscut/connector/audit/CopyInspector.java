@@ -9,7 +9,7 @@ import java.io.IOException;
 /**
  * Checks one connector's services in a drill's copy, and never contacts production. The methods are
  * called in this order. Each {@code verify} method returns its finding, or throws an {@link
- * IOException} whose message is the finding. docs/drills.md describes the checks.
+ * IOException} whose message is the finding. docs/guides/drills.md describes the checks.
  */
 public interface CopyInspector extends Closeable {
   /**

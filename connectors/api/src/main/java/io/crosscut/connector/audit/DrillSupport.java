@@ -6,7 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * A connector whose restored services {@code crosscut drill} can check. Otherwise a drill fails.
+ * A connector whose restored services {@code crosscut drill} can check. See also {@link
+ * RecoverySupport}.
  */
 public interface DrillSupport {
   /**

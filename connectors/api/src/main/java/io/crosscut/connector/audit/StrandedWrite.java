@@ -8,7 +8,8 @@ import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.annotation.EnumNaming;
 
 /**
- * One line of {@code writes.jsonl}: one change of one log record. docs/stranded.md has the fields.
+ * One line of {@code writes.jsonl}: one change of one log record. docs/reference/reports.md has the
+ * fields.
  *
  * @param effect {@link Effect#UNKNOWN} until {@link StrandedWriteReader#classifyWrite} has decided
  *     it

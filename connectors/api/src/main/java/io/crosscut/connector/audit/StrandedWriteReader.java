@@ -38,6 +38,21 @@ public interface StrandedWriteReader extends Closeable {
   record TransactionCount(
       StrandedWrite.Outcome production, StrandedWrite.Outcome promotion, long count) {}
 
+  /** Receives saved records in the form that {@link WriteDecoding} decodes. */
+  @FunctionalInterface
+  interface RecordVisitor {
+    void visitRecord(int streamIndex, byte[] bytes, int offset, int length) throws IOException;
+  }
+
+  /** The records that the final cut has, and the promoted cut lacks because of a rewind. */
+  @FunctionalInterface
+  interface DroppedRecords {
+    DroppedRecords NONE = (_, _) -> true;
+
+    /** Visits those of {@code sourceName}, and returns false if some have expired. */
+    boolean scanRecords(String sourceName, RecordVisitor visitor) throws IOException;
+  }
+
   /** Returns a source with the state {@code ABSENT} if this host does not have the log. */
   WriteSource openLog(SourceTopology source, FinalMarkers markers) throws IOException;
 
@@ -53,6 +68,10 @@ public interface StrandedWriteReader extends Closeable {
 
   /** Is called for every source of this connector, before any write is classified. */
   default void indexWrites(SourceTopology source, WriteSource writes) throws IOException {}
+
+  /** Is called for every source of this connector, after all calls of {@link #indexWrites}. */
+  default void indexDroppedRecords(SourceTopology source, DroppedRecords records)
+      throws IOException {}
 
   /** Returns {@code write} with its effect and outcomes, or empty if the list should omit it. */
   default Optional<StrandedWrite> classifyWrite(StrandedWrite write) throws IOException {

@@ -19,7 +19,9 @@ import java.util.Set;
  * <p>An agent on any host can take over, so a marker's positions alone determine its content, and
  * every method accepts a marker from another process. {@link SourceCursor#readOpenEpoch} may read
  * whatever a later proposal of this process is certain to include. {@link
- * SourceCursor#readToMarker} throws an ordinary {@link IOException} if it has passed the marker.
+ * SourceCursor#readToMarker} throws an ordinary {@link IOException} if it has passed the marker. It
+ * must itself detect a history other than the marker's, because no {@link Source#verifyMarker}
+ * follows it.
  */
 public interface CutClosure {
   /** Returns the ids under which tokens name this source's streams. It is called for each cut. */
@@ -49,6 +51,13 @@ public interface CutClosure {
     return new ItemListing(proposed, true);
   }
 
+  /**
+   * Ends the background work and discards the cached state of a process that proposes no marker for
+   * now, because another agent does. Meanwhile the agent calls {@link Source#readTail} ten times a
+   * second, which must fail if the server is unreachable.
+   */
+  default void releaseWriterState() {}
+
   /** The progress of {@link #extendToAllItems}. */
   record ItemListing(Marker marker, boolean isComplete) {}
 
@@ -57,6 +66,13 @@ public interface CutClosure {
    *
    * @param marker equal to the proposed one if that had all dependencies that exist
    * @param missing those that the service does not have: false tokens, or writes that it has lost
+   * @param unverifiable those of which a lost write can neither be shown nor ruled out. Each counts
+   *     as an untracked write (rule 22)
    */
-  record MarkerExtension(Marker marker, List<ExternalDependency> missing) {}
+  record MarkerExtension(
+      Marker marker, List<ExternalDependency> missing, List<ExternalDependency> unverifiable) {
+    public MarkerExtension(Marker marker, List<ExternalDependency> missing) {
+      this(marker, missing, List.of());
+    }
+  }
 }

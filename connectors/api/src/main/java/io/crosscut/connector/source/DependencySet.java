@@ -53,6 +53,14 @@ public final class DependencySet {
         (known, _) -> added.proof().position() > known.proof().position() ? added : known);
   }
 
+  /** Removes the entry of the history of {@code later}, if it has a lesser position. */
+  public void removePredecessor(Dependency later) {
+    dependencies.computeIfPresent(
+        new HistoryKey(
+            later.source(), later.proof().fingerprint() >>> Integer.SIZE, later.connectionId()),
+        (_, known) -> known.proof().position() < later.proof().position() ? null : known);
+  }
+
   /** Removes and returns all dependencies. */
   public Dependencies takeDependencies() {
     if (dependencies.isEmpty() && isComplete) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.platform.codec.Hashes;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.UUID;
 
 /**
@@ -11,6 +12,9 @@ import java.util.UUID;
  * Thread-safe.
  */
 public final class ProofAuthenticator {
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Hashes::createSha256);
+
   private final byte[] domain;
 
   public ProofAuthenticator(UUID clusterId, int timeline, String source) {
@@ -33,6 +37,34 @@ public final class ProofAuthenticator {
             .putLong(proof.fingerprint())
             .putLong(proof.epoch())
             .putLong(proof.savedEpoch());
-    return ByteBuffer.wrap(Hashes.createSha256().digest(input.array())).getLong();
+    return hashInput(input.array());
+  }
+
+  /**
+   * Extends {@code mac}, a result of {@link #computeMac}, to the connection that carries its proof.
+   * A later proof of a connection replaces an earlier one, so its holder must be unable to change
+   * {@code connectionId}. {@code mac} covers the source, so the input fits one block of SHA-256.
+   */
+  public long bindMac(EpochKey key, long mac, long connectionId) {
+    ByteBuffer input =
+        ByteBuffer.allocate(4 * Long.BYTES)
+            .putLong(key.secretHigh())
+            .putLong(key.secretLow())
+            .putLong(mac)
+            .putLong(connectionId);
+    return hashInput(input.array());
+  }
+
+  /**
+   * Returns whether the source has issued {@code proof} on connection {@code connectionId}, or to a
+   * client of release 2.0.0, which tells its server no connection id.
+   */
+  public boolean verifyMac(EpochKey key, Proof proof, long connectionId) {
+    long mac = computeMac(key, proof);
+    return proof.mac() == mac || proof.mac() == bindMac(key, mac, connectionId);
+  }
+
+  private static long hashInput(byte[] input) {
+    return ByteBuffer.wrap(SHA_256.get().digest(input)).getLong();
   }
 }

@@ -8,7 +8,8 @@ import java.util.List;
 public final class SourceLimits {
   private SourceLimits() {}
 
-  public static List<String> listWarnings(String sourceName, Source source) {
+  /** Without {@code isPromotable}, omits the limits that concern only a promotion. */
+  public static List<String> listWarnings(String sourceName, Source source, boolean isPromotable) {
     List<String> effects = new ArrayList<>();
     boolean hasClosure = source instanceof CutClosure;
     if (!hasClosure && !(source instanceof EpochStamping)) {
@@ -17,7 +18,7 @@ public final class SourceLimits {
     if (!hasClosure && !(source instanceof LossEvidence)) {
       effects.add("LossEvidence, so a rollback of its data can leave unclosed cuts unflagged");
     }
-    if (!(source instanceof TopologyBinding)) {
+    if (isPromotable && !(source instanceof TopologyBinding)) {
       effects.add("TopologyBinding, so after a promotion no cut is saved before 'crosscut adopt'");
     }
     return effects.stream()

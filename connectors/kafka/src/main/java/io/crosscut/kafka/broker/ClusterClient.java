@@ -65,6 +65,10 @@ public final class ClusterClient implements Closeable {
   private static final Duration BOOTSTRAP_TIMEOUT = Duration.ofSeconds(10);
 
   private final BrokerConnections connections;
+
+  /** For each partition, the leader epoch in which a broker has answered with its end. */
+  private final Map<PartitionId, Integer> answeredEpochs = new HashMap<>();
+
   private @Nullable ClusterLayout layout;
 
   public ClusterClient(KafkaConfig config) throws IOException {
@@ -119,6 +123,33 @@ public final class ClusterClient implements Closeable {
   }
 
   public Map<PartitionId, Long> readOffsets(Collection<PartitionId> partitions, OffsetKind kind)
+      throws IOException {
+    if (kind != OffsetKind.LOG_START) {
+      requireCaughtUpLeaders(partitions);
+    }
+    return requestOffsets(partitions, kind);
+  }
+
+  /**
+   * Fails unless each leader's high watermark has reached its predecessor's. It discards the end
+   * that a new leader returns: a broker reads that offset before it checks whether its high
+   * watermark has caught up, so the answer can precede acknowledged records.
+   */
+  void requireCaughtUpLeaders(Collection<PartitionId> partitions) throws IOException {
+    Map<PartitionId, Integer> newEpochs = new HashMap<>();
+    for (PartitionId partition : partitions) {
+      int epoch = getLayout().getLeader(partition).epoch();
+      if (answeredEpochs.getOrDefault(partition, -1) != epoch) {
+        newEpochs.put(partition, epoch);
+      }
+    }
+    if (!newEpochs.isEmpty()) {
+      var _ = requestOffsets(newEpochs.keySet(), OffsetKind.HIGH_WATERMARK);
+      answeredEpochs.putAll(newEpochs);
+    }
+  }
+
+  private Map<PartitionId, Long> requestOffsets(Collection<PartitionId> partitions, OffsetKind kind)
       throws IOException {
     Map<Node, Map<TopicPartition, ListOffsetsPartition>> queriesByBroker = new HashMap<>();
     for (PartitionId partition : partitions) {

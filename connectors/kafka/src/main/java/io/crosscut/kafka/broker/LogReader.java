@@ -34,6 +34,13 @@ import org.apache.kafka.common.requests.FetchResponse;
  * (KIP-320). Not thread-safe.
  */
 public final class LogReader {
+  /** The offsets of some partitions' logs. */
+  public record LogBounds(Map<PartitionId, Long> logStarts, Map<PartitionId, Long> highWatermarks) {
+    LogBounds() {
+      this(new HashMap<>(), new HashMap<>());
+    }
+  }
+
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_PARTITION_BYTES = 1 << 20;
 
@@ -72,13 +79,41 @@ public final class LogReader {
         return unfinished.isEmpty();
       }
       cache.evictOldest();
-      if (!fetchBatches(unfinished, MAX_FETCH_BYTES)) {
+      if (!fetchBatches(unfinished, MAX_FETCH_BYTES, new LogBounds())) {
         LogScan scan = unfinished.getFirst();
         throw new IOException(
             "the leader of %s returns no record at offset %d; it is new, or a quota throttles this client"
                 .formatted(scan.getPartition(), scan.getPrefix().endOffset()));
       }
     }
+  }
+
+  /**
+   * Reads the bounds of each log during the call. The same request caches the batches after {@code
+   * prefixes}, so that a reader of the newest records needs only one round trip.
+   */
+  public LogBounds fetchBounds(Map<PartitionId, LogPrefix> prefixes) throws IOException {
+    client.requireCaughtUpLeaders(prefixes.keySet());
+    cache.evictOldest();
+    List<LogScan> scans = new ArrayList<>();
+    prefixes.forEach(
+        (partition, prefix) ->
+            scans.add(
+                new LogScan(
+                    partition,
+                    skipCachedBatches(partition, prefix),
+                    Long.MAX_VALUE,
+                    LogScan.GapPolicy.SKIP,
+                    (_, _) -> {})));
+    LogBounds bounds = new LogBounds();
+    var _ = fetchBatches(scans, MAX_FETCH_BYTES, bounds);
+    // A fetch below the log's start reports no offset.
+    List<PartitionId> trimmed =
+        prefixes.keySet().stream().filter(id -> !bounds.highWatermarks.containsKey(id)).toList();
+    bounds.highWatermarks.putAll(
+        client.readOffsets(trimmed, ClusterClient.OffsetKind.HIGH_WATERMARK));
+    bounds.logStarts.putAll(client.readOffsets(trimmed, ClusterClient.OffsetKind.LOG_START));
+    return bounds;
   }
 
   /** Throws {@link SourceDivergedException} unless each leader's log starts with its prefix. */
@@ -90,7 +125,7 @@ public final class LogReader {
                 new LogScan(
                     partition, prefix, prefix.endOffset(), LogScan.GapPolicy.SKIP, (_, _) -> {})));
     cache.evictOldest();
-    var _ = fetchBatches(scans, 1);
+    var _ = fetchBatches(scans, 1, new LogBounds());
   }
 
   /** Also compares each prefix's last batch, unless retention or compaction has changed it. */
@@ -122,8 +157,19 @@ public final class LogReader {
     readAllBatches(scans);
   }
 
-  /** Fills the cache, and returns whether any of {@code scans} can advance. */
-  private boolean fetchBatches(List<LogScan> scans, int maxBytes) throws IOException {
+  private LogPrefix skipCachedBatches(PartitionId partition, LogPrefix start) {
+    LogPrefix prefix = start;
+    for (LogBatch batch = cache.findBatch(partition, prefix.endOffset());
+        batch != null;
+        batch = cache.findBatch(partition, prefix.endOffset())) {
+      prefix = batch.extendPrefix(prefix);
+    }
+    return prefix;
+  }
+
+  /** Fills the cache and {@code bounds}, and returns whether any of {@code scans} can advance. */
+  private boolean fetchBatches(List<LogScan> scans, int maxBytes, LogBounds bounds)
+      throws IOException {
     ClusterLayout layout = client.getLayout();
     Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> queriesByBroker = new HashMap<>();
     Map<Uuid, Map<Integer, LogScan>> scansByTopicId = new HashMap<>();
@@ -162,8 +208,12 @@ public final class LogReader {
       for (FetchableTopicResponse topic : response.data().responses()) {
         Map<Integer, LogScan> topicScans = requireNonNull(scansByTopicId.get(topic.topicId()));
         for (PartitionData answer : topic.partitions()) {
-          canAdvance |=
-              acceptAnswer(requireNonNull(topicScans.get(answer.partitionIndex())), answer);
+          LogScan scan = requireNonNull(topicScans.get(answer.partitionIndex()));
+          canAdvance |= acceptAnswer(scan, answer);
+          if (answer.errorCode() == Errors.NONE.code()) {
+            bounds.logStarts.put(scan.getPartition(), answer.logStartOffset());
+            bounds.highWatermarks.put(scan.getPartition(), answer.highWatermark());
+          }
         }
       }
     }

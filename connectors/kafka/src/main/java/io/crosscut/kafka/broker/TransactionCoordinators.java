@@ -30,8 +30,15 @@ public record TransactionCoordinators(ClusterClient client) {
    *
    * @param commitEpochs by producer id, the producer epoch that a prepared commit's control records
    *     will have
+   * @param listedProducerIds those that a coordinator has reported, in any state
    */
-  public record States(Map<Long, Integer> commitEpochs, Set<Long> ongoingProducerIds) {}
+  public record States(
+      Map<Long, Integer> commitEpochs, Set<Long> ongoingProducerIds, Set<Long> listedProducerIds) {
+    /** Returns whether every commit that the producer had requested has all its control records. */
+    public boolean hasFinishedCommits(long producerId) {
+      return listedProducerIds.contains(producerId) && !commitEpochs.containsKey(producerId);
+    }
+  }
 
   public States readStates(Set<Long> producerIds) throws IOException {
     List<Node> brokers = List.copyOf(client.getLayout().brokersById().values());
@@ -46,13 +53,14 @@ public record TransactionCoordinators(ClusterClient client) {
                             .setProducerIdFilters(List.copyOf(producerIds)))),
                 ListTransactionsResponse.class,
                 ClusterClient.REQUEST_TIMEOUT);
-    States states = new States(new HashMap<>(), new HashSet<>());
+    States states = new States(new HashMap<>(), new HashSet<>(), new HashSet<>());
     for (int index = 0; index < brokers.size(); index++) {
       ListTransactionsResponseData listing = listings.get(index).data();
       ClusterClient.requireSuccess(
           listing.errorCode(), "list the transactions of", brokers.get(index));
       List<String> preparedIds = new ArrayList<>();
       for (ListTransactionsResponseData.TransactionState listed : listing.transactionStates()) {
+        states.listedProducerIds.add(listed.producerId());
         if (listed.transactionState().equals(PREPARE_COMMIT)) {
           preparedIds.add(listed.transactionalId());
         } else if (listed.transactionState().equals(ONGOING)) {

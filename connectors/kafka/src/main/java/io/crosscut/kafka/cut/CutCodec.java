@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 
 /**
  * The stored form of a {@link CutState}, which is the first position of a marker. The other
- * positions are empty. docs/kafka.md has the layout.
+ * positions are empty. docs/reference/kafka.md has the layout.
  */
 public final class CutCodec {
   private static final byte VERSION = 1;
@@ -139,6 +139,12 @@ public final class CutCodec {
               textWriter.accept(committed.metadata());
               output.writeVarLong(committed.logOffset());
             });
+    LeaderHistory leaders = partition.leaders();
+    output
+        .writeVarLong(leaders.brokerId() + 1L)
+        .writeVarLong(leaders.epoch() + 1L)
+        .writeVarLong(leaders.unprovenOffset())
+        .writeVarLong(leaders.unprovenBeforeMs());
   }
 
   private static void writePrefix(ByteWriter output, LogPrefix prefix) {
@@ -209,7 +215,13 @@ public final class CutCodec {
             new GroupOffset(
                 prefix.endOffset() - input.readVarLong(), readText(), input.readVarLong()));
       }
-      return new Partition(id, prefix, startOffset, nextStartOffset, offsetsByGroup);
+      LeaderHistory leaders =
+          new LeaderHistory(
+              (int) (input.readVarLong() - 1),
+              input.readVarInt() - 1,
+              input.readVarLong(),
+              input.readVarLong());
+      return new Partition(id, prefix, startOffset, nextStartOffset, offsetsByGroup, leaders);
     }
 
     private LogPrefix readPrefix() throws CorruptDataException {

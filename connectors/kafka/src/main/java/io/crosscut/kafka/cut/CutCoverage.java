@@ -1,5 +1,7 @@
 package io.crosscut.kafka.cut;
 
+import io.crosscut.connector.external.WaitSupport.MarkerContent;
+import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
@@ -8,9 +10,10 @@ import io.crosscut.kafkaclient.KafkaDependencies;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** Decides from a marker alone whether its cut has what a dependency names. */
-public final class CutCoverage {
+public final class CutCoverage implements MarkerContent {
   private final Map<Long, Partition> partitionsByStreamId = new HashMap<>();
 
   public CutCoverage(CutState state) {
@@ -68,6 +71,40 @@ public final class CutCoverage {
                           == position.history());
     }
     return coversRecords(dependency, partition.prefix());
+  }
+
+  /**
+   * Unlike a closure, a wait also needs the last record that {@code dependency} names to be kept.
+   */
+  @Override
+  public Presence findDependency(ExternalDependency dependency) {
+    Partition partition = partitionsByStreamId.get(dependency.streamId());
+    if (partition == null) {
+      return Presence.FOREIGN;
+    }
+    if (namesGroupOffset(dependency)) {
+      return coversDependency(dependency) ? Presence.PRESENT : Presence.DELAYED;
+    }
+    long endOffset = getRequiredEndOffset(dependency);
+    if (endOffset > partition.prefix().endOffset()) {
+      return Presence.ABSENT;
+    }
+    if (endOffset > 0 && endOffset <= partition.startOffset()) {
+      return Presence.EXPIRED;
+    }
+    // A proposal omits a commit while its coordinator fails over.
+    return coversDependency(dependency) ? Presence.PRESENT : Presence.DELAYED;
+  }
+
+  @Override
+  public OptionalLong findPossibleLossMs(ExternalDependency dependency) {
+    Partition partition = partitionsByStreamId.get(dependency.streamId());
+    return partition == null
+            || partition.leaders().unprovenBeforeMs() == 0
+            || namesGroupOffset(dependency)
+            || getRequiredEndOffset(dependency) <= partition.leaders().unprovenOffset()
+        ? OptionalLong.empty()
+        : OptionalLong.of(partition.leaders().unprovenBeforeMs());
   }
 
   /** Returns whether {@code prefix} has the records and commits that {@code dependency} names. */

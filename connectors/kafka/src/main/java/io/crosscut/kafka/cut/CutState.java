@@ -35,7 +35,8 @@ public record CutState(
       LogPrefix prefix,
       long startOffset,
       long nextStartOffset,
-      SortedMap<String, GroupOffset> offsetsByGroup) {}
+      SortedMap<String, GroupOffset> offsetsByGroup,
+      LeaderHistory leaders) {}
 
   /** A group's committed offset. {@code logOffset} is that of the commit in its offsets log. */
   public record GroupOffset(long offset, String metadata, long logOffset) {}

@@ -54,7 +54,7 @@ public final class KafkaRestore implements Closeable {
 
   /** Checks what is known before the cut is downloaded. */
   public void validateDestination(List<KafkaConfig> productionTables) throws IOException {
-    Set<String> topics = new TreeSet<>();
+    Set<String> topics = new TreeSet<>(destination.topics());
     for (KafkaConfig production : productionTables) {
       if (production.sharesBrokerWith(destination)) {
         throw createRefusal("has a broker of production's source '" + production.name() + "'");

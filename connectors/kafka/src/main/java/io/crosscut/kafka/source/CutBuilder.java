@@ -1,12 +1,16 @@
 package io.crosscut.kafka.source;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.kafka.broker.ClusterClient.OffsetKind;
+import io.crosscut.kafka.broker.ClusterLayout;
+import io.crosscut.kafka.broker.LogReader.LogBounds;
 import io.crosscut.kafka.cut.CutCoverage;
 import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.LeaderHistory;
 import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.OpenTransaction;
 import io.crosscut.kafka.cut.PartitionId;
@@ -22,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import org.apache.kafka.common.config.TopicConfig;
+import org.jspecify.annotations.Nullable;
 
 /** Derives one cut from another and the logs: the next proposal, or an extension (rules 25, 26). */
 final class CutBuilder {
@@ -44,13 +50,18 @@ final class CutBuilder {
     this.base = base;
     prefixes = new PrefixSet(session, base);
     groupOffsets = new GroupOffsets(session.getReader(), base);
+    for (int index = 0; index < base.offsetsLogs().size(); index++) {
+      appliedOffsets.put(
+          new PartitionId(PartitionId.OFFSETS_TOPIC, index),
+          base.offsetsLogs().get(index).appliedOffset());
+    }
   }
 
   /** Returns the state of a snapshot. The base is empty. */
   CutState buildSnapshot() throws IOException {
-    raiseToHighWatermarks();
+    raiseToHighWatermarks(prefixes.readHighWatermarks());
     prefixes.getPrefixes().forEach((log, prefix) -> appliedOffsets.put(log, prefix.endOffset()));
-    return buildState(/* advancesLogStarts= */ false);
+    return buildState(/* newLogStarts= */ null);
   }
 
   /**
@@ -60,18 +71,32 @@ final class CutBuilder {
    */
   CutState buildProposal() throws IOException {
     base.indexPrefixes().forEach((log, prefix) -> appliedOffsets.put(log, prefix.endOffset()));
-    raiseToHighWatermarks();
-    return buildState(/* advancesLogStarts= */ true);
+    // The session has read its layout since the cut's epoch ended.
+    LogBounds bounds = prefixes.fetchBounds();
+    raiseToHighWatermarks(bounds.highWatermarks());
+    return buildState(bounds.logStarts());
+  }
+
+  /**
+   * Returns the base, which is a proposal, with the non-transactional offset commits below {@code
+   * endOffsets}. Those were read before any source's proposal.
+   */
+  CutState buildWithCommits(Map<PartitionId, Long> endOffsets) throws IOException {
+    Map<PartitionId, Long> previousOffsets = Map.copyOf(appliedOffsets);
+    base.indexPrefixes()
+        .forEach(
+            (log, prefix) -> {
+              if (log.isOffsetsLog()) {
+                long endOffset = Math.min(endOffsets.getOrDefault(log, 0L), prefix.endOffset());
+                appliedOffsets.merge(log, endOffset, Math::max);
+              }
+            });
+    return appliedOffsets.equals(previousOffsets) ? base : buildState(/* newLogStarts= */ null);
   }
 
   /** Returns the base with {@code required}, and adds to {@code missing} what does not exist. */
   CutState buildExtension(List<ExternalDependency> required, List<ExternalDependency> missing)
       throws IOException {
-    for (int index = 0; index < base.offsetsLogs().size(); index++) {
-      appliedOffsets.put(
-          new PartitionId(PartitionId.OFFSETS_TOPIC, index),
-          base.offsetsLogs().get(index).appliedOffset());
-    }
     Map<PartitionId, Long> highWatermarks = prefixes.readHighWatermarks();
     Map<Long, PartitionId> partitionsByStreamId = new HashMap<>();
     highWatermarks
@@ -94,18 +119,51 @@ final class CutBuilder {
     }
     missing.addAll(includeRecords(onRecords));
     includeGroupOffsets(onGroupOffsets, highWatermarks);
-    return buildState(/* advancesLogStarts= */ false);
+    return buildState(/* newLogStarts= */ null);
   }
 
-  private void raiseToHighWatermarks() throws IOException {
-    Map<PartitionId, Long> highWatermarks = prefixes.readHighWatermarks();
+  /**
+   * Returns those of {@code dependencies} whose group has committed a lower offset after the one in
+   * the base. A token names only the highest offset, so it can stand for either commit.
+   */
+  List<ExternalDependency> selectRewoundGroups(List<ExternalDependency> dependencies)
+      throws IOException {
+    if (dependencies.stream().noneMatch(CutCoverage::namesGroupOffset)) {
+      return List.of();
+    }
+    Map<PartitionId, Long> startOffsets = listReplayStarts(/* includesUndecided= */ true);
+    Set<PositionDependency> rewoundGroups = new HashSet<>();
+    groupOffsets.scanAllCommits(
+        startOffsets,
+        session.getClient().readOffsets(startOffsets.keySet(), OffsetKind.HIGH_WATERMARK),
+        (_, commit, _) -> {
+          CutState.GroupOffset included =
+              groupOffsets.getOffsets(commit.partition()).get(commit.group());
+          if (included != null
+              && commit.value() != null
+              && commit.logOffset() > included.logOffset()
+              && commit.value().offset() < included.offset()) {
+            rewoundGroups.add(nameCommit(commit, 0));
+          }
+        });
+    return dependencies.stream()
+        .filter(
+            dependency ->
+                dependency instanceof PositionDependency position
+                    && rewoundGroups.contains(
+                        new PositionDependency(position.streamId(), position.history(), 0)))
+        .toList();
+  }
+
+  private void raiseToHighWatermarks(Map<PartitionId, Long> highWatermarks) throws IOException {
     long backlog =
         highWatermarks.values().stream().mapToLong(Long::longValue).sum() - base.sumEndOffsets();
     if (backlog > MAX_SCANNED_OFFSETS) {
       prefixes.skipToStableOffsets();
-      highWatermarks = prefixes.readHighWatermarks();
+      prefixes.raisePrefixes(prefixes.readHighWatermarks());
+    } else {
+      prefixes.raisePrefixes(highWatermarks);
     }
-    prefixes.raisePrefixes(highWatermarks);
     Set<LoggedTransaction> open = new HashSet<>();
     prefixes
         .getPrefixes()
@@ -278,28 +336,47 @@ final class CutBuilder {
     return startOffsets;
   }
 
-  private CutState buildState(boolean advancesLogStarts) throws IOException {
+  /**
+   * Without {@code newLogStarts}, the base's partitions and topics keep their starts and settings.
+   */
+  private CutState buildState(@Nullable Map<PartitionId, Long> newLogStarts) throws IOException {
+    boolean advancesLogStarts = newLogStarts != null;
     replayGroupOffsets();
     Map<PartitionId, LogPrefix> ends = prefixes.getPrefixes();
     List<PartitionId> ids = ends.keySet().stream().filter(id -> !id.isOffsetsLog()).toList();
     int knownCount = base.partitions().size();
-    Map<PartitionId, Long> logStarts =
-        session
-            .getClient()
-            .readOffsets(
-                ids.subList(advancesLogStarts ? 0 : knownCount, ids.size()), OffsetKind.LOG_START);
+    Map<PartitionId, Long> logStarts = new HashMap<>(requireNonNullElse(newLogStarts, Map.of()));
+    logStarts.putAll(
+        session.getClient().readOffsets(ids.subList(knownCount, ids.size()), OffsetKind.LOG_START));
+    SortedMap<String, CutState.Topic> topics = session.describeTopics();
     List<CutState.Partition> partitions = new ArrayList<>();
     for (PartitionId id : ids) {
       LogPrefix prefix = requireNonNull(ends.get(id));
       long logStart = Math.min(logStarts.getOrDefault(id, 0L), prefix.endOffset());
       long startOffset = logStart;
+      LeaderHistory leaders = LeaderHistory.UNKNOWN;
+      long verifiedOffset = 0;
       if (partitions.size() < knownCount) {
         CutState.Partition before = base.partitions().get(partitions.size());
         startOffset = advancesLogStarts ? before.nextStartOffset() : before.startOffset();
         logStart = Math.max(logStart, before.nextStartOffset());
+        leaders = before.leaders();
+        verifiedOffset = before.prefix().endOffset();
       }
+      ClusterLayout.Leader leader = session.getClient().getLayout().getLeader(id);
+      leaders =
+          leaders.addLeader(
+              leader.brokerId(),
+              leader.epoch(),
+              Boolean.parseBoolean(
+                  requireNonNull(topics.get(id.topic()))
+                      .settings()
+                      .get(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)),
+              verifiedOffset,
+              System.currentTimeMillis());
       partitions.add(
-          new CutState.Partition(id, prefix, startOffset, logStart, groupOffsets.getOffsets(id)));
+          new CutState.Partition(
+              id, prefix, startOffset, logStart, groupOffsets.getOffsets(id), leaders));
     }
     List<CutState.OffsetsLog> offsetsLogs = new ArrayList<>();
     ends.forEach(
@@ -308,7 +385,6 @@ final class CutBuilder {
             offsetsLogs.add(new CutState.OffsetsLog(prefix, appliedOffsets.getOrDefault(log, 0L)));
           }
         });
-    SortedMap<String, CutState.Topic> topics = session.describeTopics();
     if (!advancesLogStarts) {
       topics.putAll(base.topics());
     }

@@ -50,6 +50,16 @@ final class DeltaScans {
     return true;
   }
 
+  /** Returns the present ends of the partitions of {@code known}, and caches their next batches. */
+  Map<PartitionId, Long> fetchHighWatermarks(KafkaSession session, CutState known)
+      throws IOException {
+    Map<PartitionId, LogPrefix> prefixesByPartition = new HashMap<>();
+    for (int index = 0; index < known.partitions().size(); index++) {
+      prefixesByPartition.put(known.partitions().get(index).id(), prefixes.get(index));
+    }
+    return session.getReader().fetchBounds(prefixesByPartition).highWatermarks();
+  }
+
   /** Reads the partitions of {@code known}, and returns whether all have reached their offsets. */
   boolean readToOffsets(
       KafkaSession session,

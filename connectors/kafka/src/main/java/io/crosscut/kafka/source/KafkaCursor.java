@@ -3,7 +3,6 @@ package io.crosscut.kafka.source;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
-import io.crosscut.kafka.broker.ClusterClient;
 import io.crosscut.kafka.cut.CutCodec;
 import io.crosscut.kafka.cut.CutRecords;
 import io.crosscut.kafka.cut.CutState;
@@ -14,8 +13,16 @@ import java.util.Map;
 
 /** Ships each partition's batches, and at each marker its trims and its state. */
 final class KafkaCursor implements SourceCursor {
-  /** The least time between two requests for the high watermarks within an epoch. */
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  /** The least pause between two polls of the open epoch. */
+  private static final Duration MIN_POLL_PAUSE = Duration.ofMillis(10);
+
+  private static final Duration MAX_POLL_PAUSE = Duration.ofMillis(500);
+
+  /**
+   * The pause is at least this multiple of the last poll's duration. The closures run on the same
+   * thread, and would otherwise wait for a slow broker's polls.
+   */
+  private static final int POLL_PAUSE_FACTOR = 4;
 
   private final KafkaSource source;
   private final DeltaScans scans;
@@ -23,7 +30,8 @@ final class KafkaCursor implements SourceCursor {
   private CutState reached;
   private Map<PartitionId, Long> highWatermarks = Map.of();
   private boolean isCaughtUp = true;
-  private long polledAtNanos = System.nanoTime() - POLL_INTERVAL.toNanos();
+  private long pauseNanos = MIN_POLL_PAUSE.toNanos();
+  private long nextPollNanos = System.nanoTime();
 
   KafkaCursor(KafkaSource source, CutState start) {
     this.source = source;
@@ -35,20 +43,21 @@ final class KafkaCursor implements SourceCursor {
   @Override
   public void readOpenEpoch(long epoch, int maxBytes, RecordSink sink) throws IOException {
     KafkaSession session = source.getSession();
-    if (isCaughtUp && System.nanoTime() - polledAtNanos < POLL_INTERVAL.toNanos()) {
+    long startNanos = System.nanoTime();
+    if (isCaughtUp && startNanos - nextPollNanos < 0) {
       return;
     }
     session.requireSameCluster(reached);
     if (isCaughtUp) {
-      polledAtNanos = System.nanoTime();
-      highWatermarks =
-          session
-              .getClient()
-              .readOffsets(
-                  reached.partitions().stream().map(CutState.Partition::id).toList(),
-                  ClusterClient.OffsetKind.HIGH_WATERMARK);
+      highWatermarks = scans.fetchHighWatermarks(session, reached);
     }
     isCaughtUp = scans.readToOffsets(session, reached, highWatermarks, maxBytes, shipBatches(sink));
+    pauseNanos =
+        Math.clamp(
+            POLL_PAUSE_FACTOR * (System.nanoTime() - startNanos),
+            MIN_POLL_PAUSE.toNanos(),
+            MAX_POLL_PAUSE.toNanos());
+    nextPollNanos = System.nanoTime() + pauseNanos;
   }
 
   @Override
@@ -68,6 +77,9 @@ final class KafkaCursor implements SourceCursor {
       records.writeState(sink, end);
     }
     reached = end;
+    // The agent sends the finished delta only after the poll of the next epoch has returned.
+    isCaughtUp = true;
+    nextPollNanos = System.nanoTime() + pauseNanos;
     return true;
   }
 

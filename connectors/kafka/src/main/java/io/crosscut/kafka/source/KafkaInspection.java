@@ -206,7 +206,7 @@ final class KafkaInspection {
           new Finding(
               Severity.WARNING,
               "transaction.version",
-              "is below 2, so a cut can have part of a transaction, and counts it as untracked",
+              "is below 2, so a cut must wait for a moment at which no producer is committing",
               "kafka-features.sh upgrade --feature transaction.version=2"));
     }
   }

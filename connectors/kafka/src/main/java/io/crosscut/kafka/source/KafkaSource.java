@@ -1,8 +1,12 @@
 package io.crosscut.kafka.source;
 
 import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.external.DependencyCursor;
+import io.crosscut.connector.external.EndObserver;
 import io.crosscut.connector.external.ServerInspection;
+import io.crosscut.connector.external.ServerInspection.Finding;
+import io.crosscut.connector.source.ContentInspection;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.Source;
@@ -16,10 +20,14 @@ import io.crosscut.kafka.broker.ClusterLayout;
 import io.crosscut.kafka.cut.CutCodec;
 import io.crosscut.kafka.cut.CutCoverage;
 import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.LeaderHistory;
 import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.PartitionId;
 import io.crosscut.platform.codec.CorruptDataException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,11 +43,17 @@ import org.jspecify.annotations.Nullable;
  * The topics of one cluster. It only reads from the brokers, and keeps nothing that a marker lacks
  * (rule 29).
  */
-public final class KafkaSource implements Source, CutClosure, ServerInspection {
+public final class KafkaSource
+    implements Source, ContentInspection, CutClosure, EndObserver, ServerInspection {
+  /** For this long after a possible loss, a client is assumed to hold a lost record's offset. */
+  private static final Duration LOST_TOKEN_LIFETIME = Duration.ofSeconds(5);
+
   private final Supplier<KafkaConfig> config;
   private final Map<PartitionId, Long> streamIds = new HashMap<>();
   private @Nullable KafkaSession session;
   private @Nullable Marker newestMarker;
+  private long proposedAtMs;
+  private boolean isLayoutObserved;
 
   public KafkaSource(Supplier<KafkaConfig> config) {
     this.config = config;
@@ -54,6 +68,20 @@ public final class KafkaSource implements Source, CutClosure, ServerInspection {
   @Override
   public void reconnect() {
     close();
+  }
+
+  @Override
+  public boolean isEmpty() throws IOException {
+    List<PartitionId> partitions =
+        getSession().refreshLayout().listPartitions().stream()
+            .filter(id -> config.get().topics().contains(id.topic()))
+            .toList();
+    return getSession()
+        .getClient()
+        .readOffsets(partitions, ClusterClient.OffsetKind.HIGH_WATERMARK)
+        .values()
+        .stream()
+        .allMatch(offset -> offset == 0);
   }
 
   /** Settings and group offsets are in no log that a cursor could replay from its start. */
@@ -75,12 +103,56 @@ public final class KafkaSource implements Source, CutClosure, ServerInspection {
     if (firstEpoch > lastEpoch) {
       return List.of();
     }
+    if (!isLayoutObserved) {
+      var _ = getSession().refreshLayout();
+    }
+    isLayoutObserved = false;
+    proposedAtMs = System.currentTimeMillis();
     CutState state = new CutBuilder(getSession(), decodeStart(previous)).buildProposal();
     Marker marker = CutCodec.encodeMarker(lastEpoch, state, config.get().getStreamCount());
     newestMarker = marker;
     return LongStream.rangeClosed(firstEpoch, lastEpoch)
         .mapToObj(epoch -> new Marker(epoch, marker.positions()))
         .toList();
+  }
+
+  /**
+   * Returns the high watermark of each offsets log, in 8 bytes. It then reads the layout, which the
+   * proposal that follows need not read again.
+   */
+  @Override
+  public Position observeEnds() throws IOException {
+    while (true) {
+      ClusterLayout layout = getSession().getClient().getLayout();
+      Position ends = readOffsetsLogEnds(layout);
+      if (getSession().refreshLayout().equals(layout)) {
+        isLayoutObserved = true;
+        return ends;
+      }
+    }
+  }
+
+  private Position readOffsetsLogEnds(ClusterLayout layout) throws IOException {
+    List<PartitionId> logs =
+        layout.listPartitions().stream().filter(PartitionId::isOffsetsLog).toList();
+    ByteBuffer ends = ByteBuffer.allocate(logs.size() * Long.BYTES);
+    getSession()
+        .getClient()
+        .readOffsets(logs, ClusterClient.OffsetKind.HIGH_WATERMARK)
+        .forEach((log, endOffset) -> ends.putLong(log.index() * Long.BYTES, endOffset));
+    return new Position(ends.array());
+  }
+
+  @Override
+  public Marker includeObservedEnds(Marker proposed, Position observedEnds) throws IOException {
+    LongBuffer ends = ByteBuffer.wrap(observedEnds.bytes()).asLongBuffer();
+    Map<PartitionId, Long> endOffsets = new HashMap<>();
+    for (int index = 0; index < ends.limit(); index++) {
+      endOffsets.put(new PartitionId(PartitionId.OFFSETS_TOPIC, index), ends.get(index));
+    }
+    CutState state =
+        new CutBuilder(getSession(), CutCodec.decodeMarker(proposed)).buildWithCommits(endOffsets);
+    return CutCodec.encodeMarker(proposed.epoch(), state, proposed.positions().size());
   }
 
   /** Returns the newest proposal, or else the high watermarks. */
@@ -103,7 +175,12 @@ public final class KafkaSource implements Source, CutClosure, ServerInspection {
             (id, endOffset) ->
                 partitions.add(
                     new CutState.Partition(
-                        id, LogPrefix.createAt(endOffset), 0, 0, new TreeMap<>())));
+                        id,
+                        LogPrefix.createAt(endOffset),
+                        0,
+                        0,
+                        new TreeMap<>(),
+                        LeaderHistory.UNKNOWN)));
     return CutCodec.encodeMarker(
         0,
         new CutState(layout.clusterId(), getSession().describeTopics(), partitions, List.of()),
@@ -156,12 +233,38 @@ public final class KafkaSource implements Source, CutClosure, ServerInspection {
     List<ExternalDependency> uncovered =
         required.stream().filter(dependency -> !coverage.coversDependency(dependency)).toList();
     if (uncovered.isEmpty()) {
-      return new MarkerExtension(proposed, List.of());
+      return new MarkerExtension(proposed, List.of(), listUnverifiable(state, coverage, required));
     }
     List<ExternalDependency> missing = new ArrayList<>();
     CutState extended = new CutBuilder(getSession(), state).buildExtension(uncovered, missing);
     return new MarkerExtension(
-        CutCodec.encodeMarker(proposed.epoch(), extended, proposed.positions().size()), missing);
+        CutCodec.encodeMarker(proposed.epoch(), extended, proposed.positions().size()),
+        missing,
+        listUnverifiable(extended, new CutCoverage(extended), required));
+  }
+
+  /**
+   * Returns those of {@code required} whose offsets can have just been lost and used again, or
+   * whose group has moved back after the offset that {@code state} has.
+   */
+  private List<ExternalDependency> listUnverifiable(
+      CutState state, CutCoverage coverage, List<ExternalDependency> required) throws IOException {
+    List<ExternalDependency> onRewoundGroups =
+        new CutBuilder(getSession(), state).selectRewoundGroups(required);
+    long sinceMs = proposedAtMs - LOST_TOKEN_LIFETIME.toMillis();
+    return required.stream()
+        .filter(
+            dependency ->
+                onRewoundGroups.contains(dependency)
+                    || coverage.findPossibleLossMs(dependency).stream()
+                        .anyMatch(ms -> ms >= sinceMs))
+        .toList();
+  }
+
+  /** The cached batches can be of a history that the next writer replaces. */
+  @Override
+  public void releaseWriterState() {
+    close();
   }
 
   @Override

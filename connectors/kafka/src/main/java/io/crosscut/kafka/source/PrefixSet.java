@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.kafka.broker.ClusterClient.OffsetKind;
 import io.crosscut.kafka.broker.LogBatch;
+import io.crosscut.kafka.broker.LogReader.LogBounds;
 import io.crosscut.kafka.broker.LogScan;
 import io.crosscut.kafka.broker.LogScan.BatchVisitor;
 import io.crosscut.kafka.broker.LogScan.GapPolicy;
@@ -13,6 +14,7 @@ import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.OpenTransaction;
 import io.crosscut.kafka.cut.PartitionId;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +34,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * were acknowledged before that commit, so B's prefix is raised to them, and lists the transaction
  * as committed. It is not raised to B's own commit: that can follow newer records, whose
  * dependencies would raise the cut without end.
+ *
+ * <p>Under transaction version 1, the logs do not show which of a producer's records in B belong to
+ * the commit in A. So every prefix is raised to all of that producer's commits.
  */
 final class PrefixSet {
   /** A transaction in one partition. */
@@ -45,11 +50,16 @@ final class PrefixSet {
    */
   record Undecided(Set<LoggedTransaction> ongoing, Set<LoggedTransaction> unknown) {}
 
+  private static final Duration VERSION_1_COMMIT_TIMEOUT = Duration.ofSeconds(2);
+
   private final KafkaSession session;
   private final CutState base;
   private final Map<PartitionId, LogPrefix> prefixes;
   private final Map<Long, Integer> committedEpochsByProducer = new HashMap<>();
   private final Set<Long> incompleteProducerIds = new HashSet<>();
+
+  /** Producers of version 1 that have a commit which some prefix may lack. */
+  private final Set<Long> version1ProducerIds = new HashSet<>();
 
   PrefixSet(KafkaSession session, CutState base) {
     this.session = session;
@@ -77,12 +87,32 @@ final class PrefixSet {
   /** Adds the partitions that were created meanwhile, and reads the end of every log. */
   Map<PartitionId, Long> readHighWatermarks() throws IOException {
     var _ = session.refreshLayout();
+    addNewPartitions();
+    Map<PartitionId, Long> highWatermarks =
+        session.getClient().readOffsets(prefixes.keySet(), OffsetKind.HIGH_WATERMARK);
+    requirePrefixesBelow(highWatermarks);
+    return highWatermarks;
+  }
+
+  /**
+   * Acts like {@link #readHighWatermarks}, with the layout that the session has. It also fetches
+   * the first records after the prefixes.
+   */
+  LogBounds fetchBounds() throws IOException {
+    addNewPartitions();
+    LogBounds bounds = session.getReader().fetchBounds(prefixes);
+    requirePrefixesBelow(bounds.highWatermarks());
+    return bounds;
+  }
+
+  private void addNewPartitions() throws IOException {
     session.requireSameCluster(base);
     for (PartitionId partition : session.getClient().getLayout().listPartitions()) {
       prefixes.putIfAbsent(partition, LogPrefix.createAt(0));
     }
-    Map<PartitionId, Long> highWatermarks =
-        session.getClient().readOffsets(prefixes.keySet(), OffsetKind.HIGH_WATERMARK);
+  }
+
+  private void requirePrefixesBelow(Map<PartitionId, Long> highWatermarks) throws IOException {
     for (Map.Entry<PartitionId, Long> end : highWatermarks.entrySet()) {
       LogPrefix prefix = getPrefix(end.getKey());
       if (end.getValue() < prefix.endOffset()) {
@@ -92,7 +122,6 @@ final class PrefixSet {
                 .formatted(end.getKey(), end.getValue(), prefix.endOffset()));
       }
     }
-    return highWatermarks;
   }
 
   /**
@@ -118,6 +147,56 @@ final class PrefixSet {
   /** Raises prefixes to {@code endOffsets}, and then to the rest of each committed transaction. */
   void raisePrefixes(Map<PartitionId, Long> endOffsets) throws IOException {
     readThrough(endOffsets);
+    includeIdentifiedRecords();
+    long startNanos = System.nanoTime();
+    while (!version1ProducerIds.isEmpty()) {
+      if (System.nanoTime() - startNanos > VERSION_1_COMMIT_TIMEOUT.toNanos()) {
+        throw new IOException(
+            ("the transactions of producer ids %s could not be made whole within %d ms, because"
+                 + " they use transaction version 1 and are always committing; use Kafka 4 clients"
+                 + " and transaction.version 2, or commit less often")
+                .formatted(
+                    version1ProducerIds.stream().sorted().limit(5).toList(),
+                    VERSION_1_COMMIT_TIMEOUT.toMillis()));
+      }
+      includeVersion1Commits();
+      includeIdentifiedRecords();
+    }
+  }
+
+  /**
+   * Raises the prefixes to the commits of {@link #version1ProducerIds}, and removes each producer
+   * whose transactions are proven whole. The proof: its coordinator is writing no commit, and the
+   * logs, which are read afterwards, have none beyond the prefixes.
+   */
+  private void includeVersion1Commits() throws IOException {
+    Set<Long> producerIds = Set.copyOf(version1ProducerIds);
+    TransactionCoordinators.States states =
+        new TransactionCoordinators(session.getClient()).readStates(producerIds);
+    Map<PartitionId, Long> requiredOffsets = new HashMap<>();
+    List<LogScan> scans =
+        scanAhead(
+            readHighWatermarks(),
+            partition ->
+                (batch, before) -> {
+                  long producerId = batch.header().producerId();
+                  if (producerIds.contains(producerId)
+                      && batch.isCommitMarker()
+                      && before.findTransaction(producerId).isPresent()) {
+                    requiredOffsets.put(partition, batch.header().nextOffset());
+                  }
+                });
+    // No coordinator lists a producer during a failover, or once its transactional id has expired.
+    version1ProducerIds.removeIf(
+        producerId ->
+            states.hasFinishedCommits(producerId)
+                || scans.stream()
+                    .allMatch(scan -> scan.getPrefix().findTransaction(producerId).isEmpty()));
+    // This adds the producer of each commit that it passes.
+    readThrough(requiredOffsets);
+  }
+
+  private void includeIdentifiedRecords() throws IOException {
     while (!incompleteProducerIds.isEmpty()) {
       // The producer's earlier transactions have lower epochs, and this one's commit a higher one.
       Map<Long, Integer> maxEpochs = new HashMap<>(committedEpochsByProducer);
@@ -158,8 +237,11 @@ final class PrefixSet {
       OpenTransaction open = logged.transaction;
       LogBatch control = controlBatches.get(logged);
       if (control == null) {
-        if (states.commitEpochs().getOrDefault(open.producerId(), -1) == open.producerEpoch() + 1) {
+        int commitEpoch = states.commitEpochs().getOrDefault(open.producerId(), -1);
+        if (commitEpoch == open.producerEpoch() + 1) {
           recordCommit(open);
+        } else if (commitEpoch == open.producerEpoch()) {
+          version1ProducerIds.add(open.producerId());
         } else if (states.ongoingProducerIds().contains(open.producerId())) {
           undecided.ongoing.add(logged);
         } else {
@@ -180,7 +262,7 @@ final class PrefixSet {
    * the epoch with every transaction. Under version 1, nothing in a log links the transaction's
    * parts.
    */
-  static boolean isIdentifiedCommit(LogBatch batch, OpenTransaction open) {
+  private static boolean isIdentifiedCommit(LogBatch batch, OpenTransaction open) {
     return batch.isCommitMarker() && batch.header().producerEpoch() > open.producerEpoch();
   }
 
@@ -210,11 +292,14 @@ final class PrefixSet {
   private void readThrough(Map<PartitionId, Long> endOffsets) throws IOException {
     BatchVisitor commitVisitor =
         (batch, before) -> {
-          if (batch.header().isControlBatch()) {
-            before
-                .findTransaction(batch.header().producerId())
-                .filter(open -> isIdentifiedCommit(batch, open))
-                .ifPresent(this::recordCommit);
+          OpenTransaction open =
+              batch.isCommitMarker()
+                  ? before.findTransaction(batch.header().producerId()).orElse(null)
+                  : null;
+          if (open != null && isIdentifiedCommit(batch, open)) {
+            recordCommit(open);
+          } else if (open != null) {
+            version1ProducerIds.add(open.producerId());
           }
         };
     for (LogScan scan : scanAhead(endOffsets, _ -> commitVisitor)) {

@@ -29,17 +29,7 @@ final class TokenCursor implements DependencyCursor {
         source.getSession(),
         end,
         maxBytes,
-        (_, batch, before) -> {
-          batch.visitRecords(record -> readToken(record, sink));
-          // Such a transaction can be committed in one partition of the cut, and not in another.
-          if (batch.isCommitMarker()
-              && before
-                  .findTransaction(batch.header().producerId())
-                  .filter(open -> !PrefixSet.isIdentifiedCommit(batch, open))
-                  .isPresent()) {
-            sink.acceptUntrackedWrite();
-          }
-        });
+        (_, batch, _) -> batch.visitRecords(record -> readToken(record, sink)));
   }
 
   private static void readToken(Record record, DependencySink sink) {

@@ -18,7 +18,7 @@ class CutCodecTest {
   private static final String VERSION_1 =
       "010007636c757374657201000370617900000000000000010000000000000002030100016b000176"
           + "010201ac0203feffffff0f0107040a010a0a0200056168656164ffffffffffffffffff0100000800"
-          + "06626568696e64320002c3a905010900000003";
+          + "06626568696e64320002c3a905030ae80204010900000003";
 
   private static final CutState STATE =
       new CutState(
@@ -35,7 +35,8 @@ class CutCodecTest {
                   new TreeMap<>(
                       Map.of(
                           "ahead", new CutState.GroupOffset(301, "", 8),
-                          "behind", new CutState.GroupOffset(250, "é", 5))))),
+                          "behind", new CutState.GroupOffset(250, "é", 5))),
+                  new LeaderHistory(2, 9, 360, 4))),
           List.of(new CutState.OffsetsLog(LogPrefix.createAt(9), 6)));
 
   @Test

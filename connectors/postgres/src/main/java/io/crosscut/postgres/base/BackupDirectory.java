@@ -21,8 +21,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -31,7 +36,8 @@ import tools.jackson.core.JacksonException;
  * can start on it, because the WAL is apart from the data files.
  *
  * <pre>
- * files/      the base backup
+ * files/      the seeding's base backup, or a later one once it is extracted
+ * parts/      the blobs of the later ones
  * wal/LSN     the WAL segment that starts at LSN, up to where it was written
  * wal-index   the end of each WAL entry, in 8 bytes
  * state.json  what {@link #syncState} has made durable
@@ -40,16 +46,25 @@ import tools.jackson.core.JacksonException;
  * <p>Every write has a fixed file and offset. So after a crash, repeating the writes since the
  * durable state overwrites whatever part of them has survived.
  */
-public final class BackupDirectory implements MutationVisitor, Closeable {
+public final class BackupDirectory implements BaseFiles, MutationVisitor, Closeable {
   /** In the base backup, it has a subdirectory for each tablespace's OID. */
   public static final String TABLESPACE_DIRECTORY = "crosscut_tablespaces";
 
   private static final String STATE_FILE = "state.json";
 
-  /** The values of the two metadata keys, the range of the WAL, and the caller's progress. */
+  private static final int EXTRACTED_PARTS_PER_SYNC = 8;
+
+  /**
+   * The values of the keys, the range of the WAL, and the caller's progress.
+   *
+   * @param base null until a trim has removed the seeding's base backup
+   */
   record State(
       @Nullable String server,
       @Nullable String timelines,
+      @Nullable String base,
+      SortedMap<String, BlobReference> partsByKey,
+      int extractedPartCount,
       long walStartLsn,
       long walEndLsn,
       long walEntryCount,
@@ -61,6 +76,14 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
   private final CachedFile indexFile = new CachedFile();
   private final Set<Path> unsyncedDirectories = new HashSet<>();
   private final Set<Path> unsyncedFiles = new HashSet<>();
+  private final RestoredParts parts;
+  private final SortedMap<String, BlobReference> partsByKey = new TreeMap<>();
+
+  /** They stay until the next sync, because a resumed restore can be of an earlier cut. */
+  private final List<UUID> obsoleteBlobIds = new ArrayList<>();
+
+  private @Nullable String base;
+  private int extractedPartCount;
   private @Nullable String server;
   private @Nullable String timelines;
   private @Nullable ServerDescription description;
@@ -73,12 +96,16 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
   public BackupDirectory(Disk disk, Path root) throws IOException {
     this.disk = disk;
     this.root = root;
+    parts = new RestoredParts(disk, root.resolve("parts"));
     PrivateFiles.createDirectories(root);
     disk.syncDirectory(root.toAbsolutePath().resolve(".."));
     if (disk.exists(root.resolve(STATE_FILE))) {
       State state = readState(root.resolve(STATE_FILE));
       server = state.server;
       timelines = state.timelines;
+      base = state.base;
+      partsByKey.putAll(state.partsByKey);
+      extractedPartCount = state.extractedPartCount;
       walStartLsn = state.walStartLsn;
       walEndLsn = state.walEndLsn;
       walEntryCount = state.walEntryCount;
@@ -103,7 +130,20 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
   }
 
   State getState() {
-    return new State(server, timelines, walStartLsn, walEndLsn, walEntryCount, progress);
+    return new State(
+        server,
+        timelines,
+        base,
+        partsByKey,
+        extractedPartCount,
+        walStartLsn,
+        walEndLsn,
+        walEntryCount,
+        progress);
+  }
+
+  public RestoredParts getParts() {
+    return parts;
   }
 
   public long getWalStartLsn() {
@@ -139,7 +179,12 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
     this.progress = progress;
   }
 
+  @Override
   public void requireFreeBytes(long requiredBytes) throws IOException {
+    requireFreeBytes(disk, root, requiredBytes);
+  }
+
+  static void requireFreeBytes(Disk disk, Path root, long requiredBytes) throws IOException {
     long freeBytes = disk.getFreeBytes(root);
     if (freeBytes < requiredBytes) {
       throw new IOException(
@@ -148,6 +193,7 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
     }
   }
 
+  @Override
   public void createDirectory(String path) throws IOException {
     Path directory = resolvePath(path);
     PrivateFiles.createDirectories(directory);
@@ -155,7 +201,8 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
     unsyncedDirectories.add(directory.getParent());
   }
 
-  void writeFile(String path, long offset, ByteBuffer content) throws IOException {
+  @Override
+  public void writeFile(String path, long offset, ByteBuffer content) throws IOException {
     dataFile.writeBytes(resolvePath(path), offset, content);
   }
 
@@ -169,6 +216,8 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
       description = ServerDescription.decodeJson(server);
     } else if (text.equals(BackupKeys.TIMELINES)) {
       timelines = UTF_8.decode(value.duplicate()).toString();
+    } else if (text.equals(BackupKeys.BASE)) {
+      base = UTF_8.decode(value.duplicate()).toString();
     } else {
       String path = text.substring(0, Math.max(0, text.indexOf('\0')));
       int offsetIndex = path.getBytes(UTF_8).length + 1;
@@ -183,6 +232,10 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
 
   @Override
   public void append(long lsn, ByteBuffer key, ByteBuffer value) throws IOException {
+    if (key.hasRemaining()) {
+      put(key, value);
+      return;
+    }
     if (walEntryCount == 0) {
       walStartLsn = lsn;
       walEndLsn = lsn;
@@ -207,17 +260,48 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
 
   @Override
   public void putBlob(ByteBuffer key, BlobReference blob) throws IOException {
-    throw createRecordError("a blob");
+    partsByKey.put(UTF_8.decode(key.duplicate()).toString(), blob);
   }
 
   @Override
   public void delete(ByteBuffer key) throws IOException {
-    throw createRecordError("a deletion");
+    BlobReference part = partsByKey.remove(UTF_8.decode(key.duplicate()).toString());
+    if (part != null) {
+      obsoleteBlobIds.add(part.id());
+    }
   }
 
   @Override
   public void trim(long startOffset) throws IOException {
-    throw createRecordError("a trim");
+    walStartLsn = Math.max(walStartLsn, startOffset);
+    // A merged layer omits the entries that it has trimmed.
+    walEndLsn = Math.max(walEndLsn, startOffset);
+  }
+
+  /** Makes {@link #getFilesDirectory} the cut's base backup. No mutation may follow. */
+  public void extractBase() throws IOException {
+    if (base == null) {
+      return;
+    }
+    List<UUID> blobIds = BaseChanges.listBlobIds(base);
+    if (extractedPartCount == 0) {
+      syncState();
+    }
+    while (extractedPartCount < blobIds.size()) {
+      BlobReference part =
+          partsByKey.get(BackupKeys.formatPartKey(blobIds.get(extractedPartCount)));
+      if (part == null) {
+        throw new CorruptDataException(
+            "the cut lacks part " + extractedPartCount + " of its base backup");
+      }
+      parts.extractPart(part, this);
+      obsoleteBlobIds.add(part.id());
+      extractedPartCount++;
+      if (extractedPartCount % EXTRACTED_PARTS_PER_SYNC == 0
+          || extractedPartCount == blobIds.size()) {
+        syncState();
+      }
+    }
   }
 
   /** Makes all writes durable, and then the state that covers them. */
@@ -234,6 +318,28 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
     unsyncedDirectories.clear();
     AtomicFiles.replace(
         disk, root.resolve(STATE_FILE), ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(getState())));
+    deleteObsoleteFiles();
+  }
+
+  private void deleteObsoleteFiles() throws IOException {
+    for (UUID blobId : obsoleteBlobIds) {
+      parts.deletePart(blobId);
+    }
+    obsoleteBlobIds.clear();
+    if (base == null || extractedPartCount > 0) {
+      return;
+    }
+    dataFile.close();
+    for (String name : disk.listNames(getFilesDirectory())) {
+      disk.deleteRecursively(getFilesDirectory().resolve(name));
+    }
+    // A file of the previous base backup must not return after a crash.
+    disk.syncDirectory(getFilesDirectory());
+    for (String name : disk.listNames(getWalDirectory())) {
+      if (Long.parseLong(name, 16) < walStartLsn) {
+        disk.delete(getWalDirectory().resolve(name));
+      }
+    }
   }
 
   /** Returns a reader of the writes so far. */

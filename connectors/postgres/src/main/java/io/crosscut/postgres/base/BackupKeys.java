@@ -3,13 +3,17 @@ package io.crosscut.postgres.base;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.UUID;
 
 /**
- * The keys of a source's stream. A directory's key is its path and a zero byte. A file has one key
- * for each chunk, which adds the chunk's offset. So keys sort by path, and then by offset.
+ * The keys of a source's stream, and of the files of a base backup. A directory's key is its path
+ * and a zero byte. A file has one key for each chunk, which adds the chunk's offset.
  */
 public final class BackupKeys {
-  /** Its value is a {@link ServerDescription}. It sorts first, since no path is empty. */
+  /** Its value names the base backup that has replaced the seeding's, and counts its parts. */
+  static final String BASE = "\0base";
+
+  /** Its value is a {@link ServerDescription}. */
   static final String SERVER = "\0server";
 
   /** Its value is the history of the newest marker's timeline. */
@@ -18,6 +22,11 @@ public final class BackupKeys {
   static final int CHUNK_BYTES = 128 << 10;
 
   private BackupKeys() {}
+
+  static String formatPartKey(UUID blobId) {
+    return "\0part/%016x/%08x"
+        .formatted(blobId.getMostSignificantBits(), blobId.getLeastSignificantBits());
+  }
 
   static ByteBuffer encodeDirectoryKey(String path) {
     return UTF_8.encode(path + "\0");

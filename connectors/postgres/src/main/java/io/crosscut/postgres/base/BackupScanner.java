@@ -6,6 +6,7 @@ import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.postgres.base.BaseChanges.Mutations;
 import io.crosscut.postgres.wal.WalCopier;
 import io.crosscut.postgres.wal.WalFormat;
 import java.io.EOFException;
@@ -26,18 +27,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a {@link BackupDirectory} as mutations, in the order of a snapshot. */
 public final class BackupScanner {
-  private record Metadata(String key, String value) {}
-
   private record Entry(String path, boolean isDirectory, long sizeBytes) {}
 
   private final Disk disk;
   private final BackupDirectory directory;
   private final BackupDirectory.State state;
-  private final Queue<Metadata> metadata = new ArrayDeque<>();
-  private final Queue<Entry> entries;
+  private final Queue<Mutations> metadata = new ArrayDeque<>();
+  private final Queue<Entry> entries = new ArrayDeque<>();
   private final ByteBuffer buffer = ByteBuffer.allocate(BackupKeys.CHUNK_BYTES);
   private final long totalBytes;
   private long fileOffset;
+  private long fileEntryCount;
   private long walEntryIndex;
   private long walLsn;
 
@@ -45,9 +45,20 @@ public final class BackupScanner {
     this.disk = disk;
     this.directory = directory;
     state = directory.getState();
+    addMetadata(BackupKeys.BASE, state.base());
+    state
+        .partsByKey()
+        .forEach((key, part) -> metadata.add(visitor -> visitor.putBlob(UTF_8.encode(key), part)));
     addMetadata(BackupKeys.SERVER, state.server());
     addMetadata(BackupKeys.TIMELINES, state.timelines());
-    entries = new ArrayDeque<>(listEntries(directory.getFilesDirectory()));
+    if (state.base() == null) {
+      entries.addAll(listEntries(directory.getFilesDirectory()));
+    } else {
+      metadata.add(visitor -> visitor.trim(state.walStartLsn()));
+      while (walEntryIndex < state.walEntryCount() && readEntryEnd() <= state.walStartLsn()) {
+        walEntryIndex++;
+      }
+    }
     walLsn = state.walStartLsn();
     totalBytes = entries.stream().mapToLong(Entry::sizeBytes).sum() + state.walEndLsn() - walLsn;
   }
@@ -63,8 +74,7 @@ public final class BackupScanner {
 
   public void visitNextMutation(MutationVisitor visitor) throws IOException {
     if (!metadata.isEmpty()) {
-      Metadata next = metadata.remove();
-      visitor.put(UTF_8.encode(next.key), UTF_8.encode(next.value));
+      metadata.remove().visitMutations(visitor);
     } else if (!entries.isEmpty()) {
       visitEntry(entries.element(), visitor);
     } else {
@@ -72,12 +82,18 @@ public final class BackupScanner {
     }
   }
 
+  /** The files are entries below the first LSN, so the trim for the next base removes them. */
   private void visitEntry(Entry entry, MutationVisitor visitor) throws IOException {
+    long offset = fileEntryCount++;
+    if (state.walEntryCount() > 0 && offset >= state.walStartLsn()) {
+      throw new IOException("the base backup has more chunks than its first LSN, " + offset);
+    }
     if (entry.isDirectory) {
-      visitor.put(BackupKeys.encodeDirectoryKey(entry.path), ByteBuffer.allocate(0));
+      visitor.append(offset, BackupKeys.encodeDirectoryKey(entry.path), ByteBuffer.allocate(0));
     } else {
       int length = (int) Math.min(BackupKeys.CHUNK_BYTES, entry.sizeBytes - fileOffset);
-      visitor.put(
+      visitor.append(
+          offset,
           BackupKeys.encodeChunkKey(entry.path, fileOffset),
           readBytes(directory.getFilesDirectory().resolve(entry.path), fileOffset, length));
       fileOffset += length;
@@ -90,8 +106,8 @@ public final class BackupScanner {
 
   private void visitWal(MutationVisitor visitor) throws IOException {
     WalFormat format = directory.getServerDescription().walFormat();
-    long endLsn =
-        readBytes(directory.getIndexFile(), walEntryIndex++ * Long.BYTES, Long.BYTES).getLong();
+    long endLsn = readEntryEnd();
+    walEntryIndex++;
     if (endLsn <= walLsn || endLsn - walLsn > WalCopier.BLOCK_BYTES) {
       throw new CorruptDataException(directory.getIndexFile() + " is damaged");
     }
@@ -105,6 +121,10 @@ public final class BackupScanner {
     walLsn = endLsn;
   }
 
+  private long readEntryEnd() throws IOException {
+    return readBytes(directory.getIndexFile(), walEntryIndex * Long.BYTES, Long.BYTES).getLong();
+  }
+
   private ByteBuffer readBytes(Path path, long offset, int length) throws IOException {
     try (DiskFile file = disk.openForReading(path)) {
       file.read(buffer.clear().limit(length), offset);
@@ -116,7 +136,7 @@ public final class BackupScanner {
 
   private void addMetadata(String key, @Nullable String value) {
     if (value != null) {
-      metadata.add(new Metadata(key, value));
+      metadata.add(visitor -> visitor.put(UTF_8.encode(key), UTF_8.encode(value)));
     }
   }
 

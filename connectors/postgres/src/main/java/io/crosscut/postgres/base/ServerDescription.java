@@ -11,7 +11,8 @@ import tools.jackson.core.JacksonException;
 /**
  * What a restore needs to know about the server of a base backup. It is stored as JSON.
  *
- * @param formatVersion the version of all records of the source, as docs/postgres.md specifies them
+ * @param formatVersion the version of all records of the source, as docs/reference/postgres.md
+ *     specifies them
  * @param settings those on which a recovery depends, which can be outside the data directory
  */
 public record ServerDescription(

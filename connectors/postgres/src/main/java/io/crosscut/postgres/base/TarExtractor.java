@@ -13,7 +13,7 @@ public final class TarExtractor {
   private static final int SIZE_BYTES = 12;
   private static final int TYPE_OFFSET = 156;
 
-  private final BackupDirectory directory;
+  private final BaseFiles directory;
   private final String pathPrefix;
   private final ByteBuffer header = ByteBuffer.allocate(BLOCK_BYTES);
   private String filePath = "";
@@ -22,7 +22,7 @@ public final class TarExtractor {
   /** Counts the bytes after the header, including the padding to a whole block. */
   private long fileOffset;
 
-  public TarExtractor(BackupDirectory directory, String pathPrefix) {
+  public TarExtractor(BaseFiles directory, String pathPrefix) {
     this.directory = directory;
     this.pathPrefix = pathPrefix;
   }

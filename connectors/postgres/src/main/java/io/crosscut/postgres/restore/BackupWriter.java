@@ -1,10 +1,10 @@
 package io.crosscut.postgres.restore;
 
 import io.crosscut.connector.restore.SourceWriter;
+import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationReader;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.platform.codec.ByteWriter;
-import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.postgres.base.BackupDirectory;
 import io.crosscut.postgres.base.BackupScanner;
 import java.io.Closeable;
@@ -50,7 +50,12 @@ final class BackupWriter implements SourceWriter, Closeable {
 
   @Override
   public BlobWriter createBlob(UUID blobId) throws IOException {
-    throw new CorruptDataException("a PostgreSQL source has no blobs, but names blob " + blobId);
+    return directory.getParts().createPart(blobId);
+  }
+
+  @Override
+  public void verifyBlob(BlobReference blob) throws IOException {
+    directory.getParts().verifyPart(blob);
   }
 
   @Override

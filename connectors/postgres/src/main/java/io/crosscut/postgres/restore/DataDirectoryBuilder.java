@@ -2,6 +2,7 @@ package io.crosscut.postgres.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.crosscut.connector.source.RebuildOrigin;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
@@ -17,6 +18,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a restored {@link BackupDirectory} into a data directory whose first start recovers to the
@@ -50,11 +52,16 @@ final class DataDirectoryBuilder {
     files = backup.getFilesDirectory();
   }
 
-  void buildAt(Path dataDirectory, Address address) throws IOException {
+  void buildAt(Path dataDirectory, Address address, @Nullable RebuildOrigin origin)
+      throws IOException {
+    backup.extractBase();
     // An extended marker can name a timeline that starts after it.
     TimelineHistory history = backup.getHistory();
     history = history.truncateAt(history.findTimelineAt(backup.getWalEndLsn() - 1));
     writeSettings(address, history.timeline());
+    if (origin != null) {
+      writeFile(PostgresRebuild.SETTINGS_FILE, PostgresRebuild.formatSetting(origin));
+    }
     linkTablespaces(dataDirectory);
     moveSegments(history);
     Files.setPosixFilePermissions(files, PosixFilePermissions.fromString("rwx------"));

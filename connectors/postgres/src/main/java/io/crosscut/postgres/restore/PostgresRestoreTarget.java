@@ -1,6 +1,7 @@
 package io.crosscut.postgres.restore;
 
 import io.crosscut.connector.config.ClusterView;
+import io.crosscut.connector.restore.RebuildSupport.Request;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.SourceTopology;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Restores each source into {@code NAME.postgres-partial}, which becomes data directory NAME. */
 public final class PostgresRestoreTarget implements RestoreTarget {
@@ -21,9 +23,16 @@ public final class PostgresRestoreTarget implements RestoreTarget {
 
   private final Disk disk;
   private final Path directory;
+  private final @Nullable Request rebuild;
   private final Map<String, BackupWriter> writers = new HashMap<>();
 
   public PostgresRestoreTarget(Disk disk, Path directory) {
+    this(disk, directory, null);
+  }
+
+  /** Creates a target that completes only the source of {@code rebuild}, unless that is null. */
+  public PostgresRestoreTarget(Disk disk, Path directory, @Nullable Request rebuild) {
+    this.rebuild = rebuild;
     this.disk = disk;
     this.directory = directory;
   }
@@ -67,13 +76,19 @@ public final class PostgresRestoreTarget implements RestoreTarget {
   @Override
   public synchronized void completeRestore(ClusterView config) throws IOException {
     for (PostgresConfig source : config.listSources(PostgresConfig.class)) {
+      if (rebuild != null && !rebuild.source().name().equals(source.name())) {
+        continue;
+      }
       closeWriter(source.name());
       Path dataDirectory = directory.resolve(source.name());
       if (!disk.exists(dataDirectory.resolve("PG_VERSION"))) {
         try (BackupDirectory backup =
             new BackupDirectory(disk, getPartialDirectory(source.name()))) {
           new DataDirectoryBuilder(disk, backup)
-              .buildAt(dataDirectory, source.addresses().getFirst());
+              .buildAt(
+                  dataDirectory,
+                  source.addresses().getFirst(),
+                  rebuild == null ? null : rebuild.origin());
         }
       }
       deleteSource(source.name());
@@ -85,6 +100,13 @@ public final class PostgresRestoreTarget implements RestoreTarget {
     try (ResourceStack resources = new ResourceStack()) {
       writers.values().forEach(resources::add);
       writers.clear();
+    }
+  }
+
+  /** Returns the end of the WAL that {@code sourceName} has, before {@link #completeRestore}. */
+  public long readWalEndLsn(String sourceName) throws IOException {
+    try (BackupDirectory backup = new BackupDirectory(disk, getPartialDirectory(sourceName))) {
+      return backup.getWalEndLsn();
     }
   }
 

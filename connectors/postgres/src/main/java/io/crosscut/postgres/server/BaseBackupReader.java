@@ -4,17 +4,32 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.postgres.base.BackupDirectory;
+import io.crosscut.postgres.base.BaseFiles;
+import io.crosscut.postgres.base.ServerDescription;
 import io.crosscut.postgres.base.TarExtractor;
 import io.crosscut.postgres.wal.Lsn;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Runs BASE_BACKUP, which also verifies the checksums of the pages that it sends (rule 17). */
 public final class BaseBackupReader {
-  /** The first reply follows a checkpoint, which writes all dirty buffers. */
-  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(10);
+  /** How the server writes the checkpoint that precedes its first reply. */
+  public enum Checkpoint {
+    FAST(Duration.ofMinutes(10)),
+    /** It follows the one in progress, and each can take a {@code checkpoint_timeout} of a day. */
+    SPREAD(Duration.ofDays(2));
+
+    private final long timeoutMs;
+
+    Checkpoint(Duration timeout) {
+      timeoutMs = timeout.toMillis();
+    }
+  }
 
   private static final Duration DATA_TIMEOUT = Duration.ofMinutes(1);
 
@@ -22,19 +37,39 @@ public final class BaseBackupReader {
    * PROGRESS adds the sizes. Without TABLESPACE_MAP, a tablespace's path is limited to 99 bytes.
    * The agent streams the WAL, so it waits for no archiver.
    */
-  private static final String COMMAND =
-      "BASE_BACKUP (LABEL 'crosscut', CHECKPOINT 'fast', PROGRESS, TABLESPACE_MAP, WAIT false)";
+  private static final String OPTIONS = "LABEL 'crosscut', PROGRESS, TABLESPACE_MAP, WAIT false";
+
+  /** Recovery needs these to be at least as high as in production. */
+  private static final String SETTINGS_QUERY =
+      """
+      SELECT name, setting FROM pg_settings
+      WHERE name IN ('max_connections', 'max_locks_per_transaction', 'max_prepared_transactions',
+                     'max_replication_slots', 'max_active_replication_origins', 'max_wal_senders',
+                     'max_worker_processes', 'max_slot_wal_keep_size', 'track_commit_timestamp',
+                     'wal_level', 'wal_log_hints')\
+      """;
 
   private static final char COPY_OUT_RESPONSE = 'H';
 
   private BaseBackupReader() {}
 
+  public static ServerDescription describeServer(PrimarySession session) throws IOException {
+    SortedMap<String, String> settings = new TreeMap<>();
+    for (List<String> row : session.getSqlConnection().queryRows(SETTINGS_QUERY)) {
+      settings.put(row.get(0), row.get(1));
+    }
+    return new ServerDescription(ServerDescription.FORMAT_VERSION, session.getFormat(), settings);
+  }
+
   /** Writes the server's files to {@code directory}, and returns where their recovery starts. */
-  public static long copyFiles(ReplicationConnection connection, BackupDirectory directory)
+  public static long copyFiles(
+      ReplicationConnection connection, Checkpoint checkpoint, BaseFiles directory)
       throws IOException {
     try {
-      connection.setTimeout(CHECKPOINT_TIMEOUT);
-      connection.sendCommand(COMMAND);
+      connection.setTimeout(Duration.ofMillis(checkpoint.timeoutMs));
+      connection.sendCommand(
+          "BASE_BACKUP (%s, CHECKPOINT '%s')"
+              .formatted(OPTIONS, checkpoint.name().toLowerCase(Locale.ROOT)));
       long startLsn = readHeader(connection, directory);
       connection.setTimeout(DATA_TIMEOUT);
       readArchives(connection, directory);
@@ -48,7 +83,7 @@ public final class BaseBackupReader {
   }
 
   /** Reads a row with the start LSN, and then one with the size of each tablespace in KiB. */
-  private static long readHeader(ReplicationConnection connection, BackupDirectory directory)
+  private static long readHeader(ReplicationConnection connection, BaseFiles directory)
       throws IOException {
     long startLsn = 0;
     long totalBytes = 0;
@@ -68,7 +103,7 @@ public final class BaseBackupReader {
     return startLsn;
   }
 
-  private static void readArchives(ReplicationConnection connection, BackupDirectory directory)
+  private static void readArchives(ReplicationConnection connection, BaseFiles directory)
       throws IOException {
     TarExtractor extractor = new TarExtractor(directory, "");
     for (var message = connection.receiveMessage();
@@ -86,8 +121,7 @@ public final class BaseBackupReader {
   }
 
   /** The archives are {@code base.tar}, and {@code OID.tar} for each other tablespace. */
-  private static String createArchiveRoot(ByteBuffer body, BackupDirectory directory)
-      throws IOException {
+  private static String createArchiveRoot(ByteBuffer body, BaseFiles directory) throws IOException {
     String fields = UTF_8.decode(body).toString();
     String name = fields.substring(0, fields.indexOf(".tar\0"));
     if (name.equals("base")) {

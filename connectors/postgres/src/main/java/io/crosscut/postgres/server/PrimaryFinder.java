@@ -1,25 +1,28 @@
 package io.crosscut.postgres.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Clock;
 import io.crosscut.postgres.PostgresConfig;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
-/** Asks all of a source's servers at once which of them is the primary with the newest timeline. */
-public final class PrimaryFinder {
+/**
+ * Watches which of a source's servers is the primary with the newest timeline. Each server has a
+ * thread and a connection, so a promotion is noticed at once, also while another server is silent.
+ */
+public final class PrimaryFinder implements Closeable {
   /**
    * The chosen server.
    *
@@ -27,124 +30,191 @@ public final class PrimaryFinder {
    */
   public record Primary(Address address, boolean isOnlyCandidate) {}
 
-  /** The answers of one round. */
-  private static final class Round {
-    final List<String> descriptions = new ArrayList<>();
-    @Nullable Address primary;
-    long timeline = REPLICA;
-    boolean haveAllAnswered = true;
-  }
+  /** A server is silent once its answer is this much overdue. */
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(200);
 
-  /** A silent server delays a round by only this much. */
-  private static final long ROUND_TIMEOUT_MS = 200;
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
-  private static final long POLL_INTERVAL_NANOS = SECONDS.toNanos(1);
+  /** A server logs each refused connection. */
+  private static final long RECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
   private static final long REPLICA = 0;
+  private static final long FAILED = -1;
   private static final String TIMELINE_QUERY =
       "SELECT CASE WHEN pg_is_in_recovery() THEN '0'"
           + " ELSE left(pg_walfile_name(pg_current_wal_insert_lsn()), 8) END";
 
+  /** The newest answer of one server. The finder's lock guards it. */
+  private final class Watcher {
+    final Address address;
+    final Thread thread =
+        Thread.ofPlatform().name("postgres-finder").daemon().unstarted(this::watchServer);
+    long timeline = FAILED;
+    String failure = "";
+
+    /** The newest search that had started before the query of the answer. */
+    long answeredSearch = -1;
+
+    /** When the first query after the server's last reply was or is due. */
+    long askedAtNanos = clock.getMonotonicNanos();
+
+    Watcher(Address address) {
+      this.address = address;
+    }
+
+    boolean hasAnswered() {
+      return answeredSearch == searchCount;
+    }
+
+    String describeAnswer() {
+      if (!hasAnswered()) {
+        return address + " does not answer";
+      }
+      return timeline == FAILED ? failure : address + " is a replica";
+    }
+
+    private void watchServer() {
+      try {
+        while (true) {
+          long search = getSearchCount();
+          boolean hasReplied = false;
+          try (SqlConnection sql = ServerConnections.openSqlConnection(config.get(), address)) {
+            while (true) {
+              long answer = Long.parseLong(sql.queryRow(TIMELINE_QUERY).getFirst(), 16);
+              hasReplied = true;
+              timelineListener.accept(answer);
+              recordAnswer(search, answer, "");
+              search = getSearchCount();
+            }
+          } catch (IOException | RuntimeException e) {
+            // An older connection can be from before a restart, so only a new one decides.
+            if (!hasReplied) {
+              recordAnswer(search, FAILED, String.valueOf(e.getMessage()));
+            }
+          }
+        }
+      } catch (InterruptedException _) {
+        // The finder is closed, or the address has left the configuration.
+      }
+    }
+
+    /** Returns when the next query is due. */
+    private void recordAnswer(long search, long answer, String message)
+        throws InterruptedException {
+      synchronized (PrimaryFinder.this) {
+        answeredSearch = search;
+        timeline = answer;
+        failure = message;
+        PrimaryFinder.this.notifyAll();
+        long dueNanos =
+            clock.getMonotonicNanos()
+                + (answer == FAILED ? RECONNECT_INTERVAL_NANOS : POLL_INTERVAL_NANOS);
+        if (answer != FAILED) {
+          askedAtNanos = dueNanos;
+        }
+        while (hasAnswered() && clock.getMonotonicNanos() - dueNanos < 0) {
+          NANOSECONDS.timedWait(PrimaryFinder.this, dueNanos - clock.getMonotonicNanos());
+        }
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
+      }
+    }
+  }
+
+  private final Supplier<PostgresConfig> config;
   private final Clock clock;
+  private final LongConsumer timelineListener;
+  private final Map<Address, Watcher> watchers = new LinkedHashMap<>();
+  private long searchCount;
 
-  /** An unanswered query stays for the next round, so that a slow primary is still found. */
-  private final Map<Address, CompletableFuture<Long>> queries = new LinkedHashMap<>();
-
-  private long polledAtNanos;
-
-  public PrimaryFinder(Clock clock) {
+  /**
+   * Contacts no server before the first search.
+   *
+   * @param timelineListener gets the timeline of each answer, on the finder's threads
+   */
+  public PrimaryFinder(
+      Supplier<PostgresConfig> config, Clock clock, LongConsumer timelineListener) {
+    this.config = config;
     this.clock = clock;
+    this.timelineListener = timelineListener;
   }
 
   /**
-   * While a server is silent and no primary has {@code expectedTimeline} or a later one, asks the
-   * others again until the timeout: one of them can be promoted at any moment.
+   * Uses only answers from after the call. While a server has not answered and no primary has
+   * {@code expectedTimeline} or a later one, waits until the timeout: a replica can be promoted at
+   * any moment.
    */
-  public Primary findPrimary(PostgresConfig config, long expectedTimeline) throws IOException {
-    long deadlineNanos = clock.getMonotonicNanos() + config.getTimeout().toNanos();
-    queries.values().removeIf(Future::isDone);
-    Round round;
-    do {
-      startQueries(config);
-      awaitQueries();
-      round = takeAnswers();
-    } while (round.timeline < expectedTimeline
-        && !queries.isEmpty()
-        && clock.getMonotonicNanos() - deadlineNanos < 0);
-    if (round.primary == null) {
-      throw new IOException(
-          "found no PostgreSQL primary: " + String.join("; ", round.descriptions));
-    }
-    return new Primary(round.primary, round.haveAllAnswered);
-  }
-
-  /** Returns the newest timeline that a primary has reported since the last call; never waits. */
-  public long pollNewestTimeline(PostgresConfig config) {
-    long timeline = takeAnswers().timeline;
-    if (clock.getMonotonicNanos() - polledAtNanos > POLL_INTERVAL_NANOS) {
-      polledAtNanos = clock.getMonotonicNanos();
-      startQueries(config);
-    }
-    return timeline;
-  }
-
-  private void startQueries(PostgresConfig config) {
-    queries.keySet().retainAll(config.addresses());
-    for (Address address : config.addresses()) {
-      queries.computeIfAbsent(address, _ -> startQuery(config, address));
-    }
-  }
-
-  private static CompletableFuture<Long> startQuery(PostgresConfig config, Address address) {
-    CompletableFuture<Long> timeline = new CompletableFuture<>();
-    Thread.ofPlatform()
-        .name("postgres-finder")
-        .daemon()
-        .start(
-            () -> {
-              try (SqlConnection connection =
-                  ServerConnections.openSqlConnection(config, address)) {
-                timeline.complete(
-                    Long.parseLong(connection.queryRow(TIMELINE_QUERY).getFirst(), 16));
-              } catch (IOException | RuntimeException e) {
-                timeline.completeExceptionally(e);
-              }
-            });
-    return timeline;
-  }
-
-  private void awaitQueries() throws InterruptedIOException {
-    try {
-      CompletableFuture.allOf(queries.values().toArray(CompletableFuture<?>[]::new))
-          .get(ROUND_TIMEOUT_MS, MILLISECONDS);
-    } catch (ExecutionException | TimeoutException _) {
-      // takeAnswers examines each query.
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while searching for the PostgreSQL primary");
-    }
-  }
-
-  private Round takeAnswers() {
-    Round round = new Round();
-    for (var entry : new LinkedHashMap<>(queries).entrySet()) {
-      Address address = entry.getKey();
-      Future<Long> query = entry.getValue();
-      if (!query.isDone()) {
-        round.haveAllAnswered = false;
-        round.descriptions.add(address + " does not answer");
-        continue;
-      }
-      queries.remove(address);
-      if (query.state() == Future.State.FAILED) {
-        round.haveAllAnswered = false;
-        round.descriptions.add(String.valueOf(query.exceptionNow().getMessage()));
-      } else if (query.resultNow() == REPLICA) {
-        round.descriptions.add(address + " is a replica");
-      } else if (query.resultNow() > round.timeline) {
-        round.timeline = query.resultNow();
-        round.primary = address;
+  public synchronized Primary findPrimary(long expectedTimeline) throws IOException {
+    searchCount++;
+    updateWatchers();
+    notifyAll();
+    long startNanos = clock.getMonotonicNanos();
+    while (!canEndSearch(expectedTimeline, startNanos)) {
+      try {
+        NANOSECONDS.timedWait(this, POLL_INTERVAL_NANOS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while searching for the PostgreSQL primary");
       }
     }
-    return round;
+    Watcher primary =
+        findNewestPrimary()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        watchers.values().stream()
+                            .map(Watcher::describeAnswer)
+                            .collect(
+                                Collectors.joining("; ", "found no PostgreSQL primary: ", ""))));
+    return new Primary(
+        primary.address,
+        watchers.values().stream()
+            .allMatch(watcher -> watcher.hasAnswered() && watcher.timeline != FAILED));
+  }
+
+  /** Disconnects until the next search. */
+  @Override
+  public synchronized void close() {
+    watchers.values().forEach(watcher -> watcher.thread.interrupt());
+    watchers.clear();
+  }
+
+  private synchronized long getSearchCount() {
+    return searchCount;
+  }
+
+  private boolean canEndSearch(long expectedTimeline, long startNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+    List<Watcher> pending =
+        watchers.values().stream().filter(watcher -> !watcher.hasAnswered()).toList();
+    if (pending.isEmpty() || nowNanos - startNanos > config.get().getTimeout().toNanos()) {
+      return true;
+    }
+    return findNewestPrimary().filter(primary -> primary.timeline >= expectedTimeline).isPresent()
+        && pending.stream().allMatch(watcher -> nowNanos - watcher.askedAtNanos > SILENCE_NANOS);
+  }
+
+  private Optional<Watcher> findNewestPrimary() {
+    return watchers.values().stream()
+        .filter(watcher -> watcher.hasAnswered() && watcher.timeline > REPLICA)
+        .max(Comparator.comparingLong(watcher -> watcher.timeline));
+  }
+
+  private void updateWatchers() {
+    List<Address> addresses = config.get().addresses();
+    for (Watcher watcher : List.copyOf(watchers.values())) {
+      if (!addresses.contains(watcher.address)) {
+        watcher.thread.interrupt();
+        watchers.remove(watcher.address);
+      }
+    }
+    for (Address address : addresses) {
+      if (!watchers.containsKey(address)) {
+        Watcher watcher = new Watcher(address);
+        watchers.put(address, watcher);
+        watcher.thread.start();
+      }
+    }
   }
 }

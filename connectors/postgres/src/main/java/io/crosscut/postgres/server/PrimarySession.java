@@ -8,13 +8,14 @@ import io.crosscut.postgres.wal.TimelineHistory;
 import io.crosscut.postgres.wal.WalFormat;
 import io.crosscut.postgres.wal.WalInput;
 import io.crosscut.postgres.wal.WalPosition.Probe;
+import io.crosscut.postgresclient.WalHistory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -32,9 +33,17 @@ public final class PrimarySession implements WalInput, Closeable {
       SELECT system_identifier, current_setting('server_version_num')::int / 10000,
              wal_block_size, bytes_per_wal_segment,
              left(pg_walfile_name(pg_current_wal_insert_lsn()), 8),
-             COALESCE(pg_last_wal_replay_lsn(), '0/0'),
-             pg_size_bytes(current_setting('wal_buffers'))
+             %s, %s
       FROM pg_control_system(), pg_control_init()\
+      """
+          .formatted(WalHistory.RUN_ID_SQL, WalHistory.IS_ASYNCHRONOUS_SQL);
+
+  /** Finds the roles and databases whose sessions start with asynchronous commits. */
+  private static final String OVERRIDE_QUERY =
+      """
+      SELECT count(*) > 0 FROM pg_db_role_setting, unnest(setconfig) setting
+      WHERE setting ~* '^synchronous_commit=(off|false|no|0)$'
+         OR setting ~* '^synchronous_commit=local$' AND ?::boolean\
       """;
 
   /**
@@ -52,9 +61,11 @@ public final class PrimarySession implements WalInput, Closeable {
       """
       SELECT pg_logical_emit_message(true, ?, int4send(?::int) || xidsend(id)), id::text,
              current_setting('synchronous_standby_names') <> '',
-             set_config('synchronous_commit', 'on', true)
+             set_config('synchronous_commit', 'on', true),
+             (SELECT count(DISTINCT (sender.application_name, slot.slot_name)) %s)
       FROM (SELECT pg_current_xact_id()::xid AS id) transaction\
-      """;
+      """
+          .formatted(ReplicaSurvey.CONNECTED_REPLICAS_SQL);
 
   private static final class OpenStream {
     final WalStream stream;
@@ -72,15 +83,17 @@ public final class PrimarySession implements WalInput, Closeable {
   private final long systemIdentifier;
   private final WalFormat format;
   private final TimelineHistory history;
-  private final long recoveryEndLsn;
-  private final long walBufferBytes;
+  private final long runId;
+  private final boolean isAsynchronousByDefault;
 
   /** The most recently read one is first. */
-  private final List<OpenStream> streams = new ArrayList<>();
+  private final List<OpenStream> streams = new CopyOnWriteArrayList<>();
 
   private long streamsCheckedAtNanos;
   private Probe lastProbe;
   private long lastProbeAtNanos;
+  private int lastReplicaCount = Probe.MAX_REPLICA_COUNT;
+  private int maxReplicaCount;
 
   /** Connects, and commits a first probe. */
   public static PrimarySession openSession(PostgresConfig config, Address address, Clock clock)
@@ -115,8 +128,8 @@ public final class PrimarySession implements WalInput, Closeable {
                   WalFormat.NEWEST_VERSION));
     }
     history = readHistory(config, sql.getAddress(), Long.parseLong(row.get(4), 16));
-    recoveryEndLsn = Lsn.parseLsn(row.get(5));
-    walBufferBytes = Long.parseLong(row.get(6));
+    runId = Long.parseLong(row.get(5));
+    isAsynchronousByDefault = row.get(6).equals("t");
     sql.queryRow(
         TERMINATE_QUERY,
         ServerConnections.APPLICATION_NAME,
@@ -151,15 +164,12 @@ public final class PrimarySession implements WalInput, Closeable {
   }
 
   /**
-   * Returns whether the crash or promotion that started this run can have discarded the unflushed
-   * WAL at {@code lsn}. The server flushes at the latest when a segment leaves its WAL buffers.
+   * Returns whether the server, a database or a role has a {@code synchronous_commit} that lets a
+   * crash lose commits, or with {@code isFailover} a failover.
    */
-  public boolean couldRecoveryDiscard(long lsn) {
-    return recoveryEndLsn > 0 && lsn <= recoveryEndLsn + walBufferBytes + format.segmentBytes();
-  }
-
-  public long getRecoveryEndLsn() {
-    return recoveryEndLsn;
+  public boolean hasAsynchronousSetting(boolean isFailover) throws IOException {
+    return isAsynchronousByDefault
+        || sql.queryRow(OVERRIDE_QUERY, Boolean.toString(isFailover)).getFirst().equals("t");
   }
 
   /**
@@ -228,6 +238,14 @@ public final class PrimarySession implements WalInput, Closeable {
     }
   }
 
+  /**
+   * Makes the present and all later calls fail. Unlike the other methods, any thread may call it.
+   */
+  public void abortConnections() {
+    sql.abort();
+    streams.forEach(open -> open.stream.close());
+  }
+
   public void closeStreams() {
     streams.forEach(open -> open.stream.close());
     streams.clear();
@@ -271,12 +289,18 @@ public final class PrimarySession implements WalInput, Closeable {
       }
       throw e;
     }
+    // A replica can be disconnected at a failover. A tool that only one probe sees is no replica.
+    int replicaCount = Math.min(Integer.parseInt(row.get(4)), Probe.MAX_REPLICA_COUNT);
+    maxReplicaCount = Math.max(maxReplicaCount, Math.min(replicaCount, lastReplicaCount));
+    lastReplicaCount = replicaCount;
     return new Probe(
         systemIdentifier,
         history.timeline(),
+        runId,
         Lsn.parseLsn(row.get(0)),
         (long) randomBits << Integer.SIZE | Long.parseLong(row.get(1)),
-        row.get(2).equals("t"));
+        row.get(2).equals("t"),
+        maxReplicaCount);
   }
 
   /** Moves a stream that can read {@code lsn} to the front, and returns it. */

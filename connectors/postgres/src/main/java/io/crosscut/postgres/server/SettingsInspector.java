@@ -103,7 +103,7 @@ public final class SettingsInspector {
     inspectCapacity(connection, settings);
     inspectPrivileges(connection, settings);
     if (isPrimary) {
-      inspectReplication(settings);
+      inspectReplication(connection, settings);
       inspectUnloggedTables(connection);
     }
   }
@@ -125,7 +125,7 @@ public final class SettingsInspector {
         WARNING,
         "synchronous_commit",
         settings.hasValue("synchronous_commit", "remote_apply") ? "remote_apply" : "on",
-        "a crash or failover can lose acknowledged commits without a flag");
+        "a crash or failover can lose acknowledged commits, which flags cuts");
     if (settings.hasValue("data_checksums", "off")) {
       settings.report(
           WARNING,
@@ -191,7 +191,25 @@ public final class SettingsInspector {
     }
   }
 
-  private void inspectReplication(Settings settings) {
+  private void inspectReplication(SqlConnection connection, Settings settings) throws IOException {
+    List<String> replicaNames =
+        connection
+            .queryRows(
+                "SELECT sender.application_name "
+                    + ReplicaSurvey.CONNECTED_REPLICAS_SQL
+                    + " ORDER BY 1")
+            .stream()
+            .map(List::getFirst)
+            .toList();
+    // One address can follow the primary of a pair, whose only replica is the successor.
+    if (replicaNames.size() >= Math.max(2, config.addresses().size())) {
+      addFinding(
+          WARNING,
+          "addresses",
+          "the primary at %s has the replicas %s, but addresses lists only %d other servers, so a failover flags cuts"
+              .formatted(connection.getAddress(), replicaNames, config.addresses().size() - 1),
+          "add every replica to addresses");
+    }
     if (config.addresses().size() > 1 && settings.hasValue("synchronous_standby_names", "")) {
       settings.report(
           WARNING,

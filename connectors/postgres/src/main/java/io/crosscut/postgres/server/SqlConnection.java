@@ -69,6 +69,15 @@ public final class SqlConnection implements Closeable {
     }
   }
 
+  /** Closes the socket, also while another thread waits for a reply. */
+  void abort() {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException _) {
+      // The driver throws only for a missing executor.
+    }
+  }
+
   @Override
   public void close() {
     try {

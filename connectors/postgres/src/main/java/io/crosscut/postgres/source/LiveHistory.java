@@ -7,15 +7,17 @@ import io.crosscut.postgres.PostgresConfig;
 import io.crosscut.postgres.server.PrimaryFinder;
 import io.crosscut.postgres.server.PrimarySession;
 import io.crosscut.postgres.wal.Lsn;
+import io.crosscut.postgres.wal.RunEnd;
 import io.crosscut.postgres.wal.TimelineHistory;
 import io.crosscut.postgres.wal.WalInput;
 import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.postgres.wal.WalPosition.Probe;
-import io.crosscut.postgres.wal.WalRecordReader;
 import java.io.IOException;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,38 +28,48 @@ final class LiveHistory implements WalInput {
   private final Supplier<PostgresConfig> config;
   private final Clock clock;
   private final PrimaryFinder finder;
+  private final RunEndFinder runEnds;
 
   /** Those that the present session has in its WAL, oldest first. */
   private final SequencedSet<Probe> verifiedProbes = new LinkedHashSet<>();
 
-  private @Nullable PrimarySession session;
+  private volatile @Nullable PrimarySession session;
   private boolean isOnlyCandidate;
 
   /** The newest one that a marker or a server has named. */
-  private long expectedTimeline = 1;
+  private final AtomicLong expectedTimeline = new AtomicLong(1);
 
   LiveHistory(Supplier<PostgresConfig> config, Clock clock) {
     this.config = config;
     this.clock = clock;
-    finder = new PrimaryFinder(clock);
+    finder = new PrimaryFinder(config, clock, this::expectTimeline);
+    runEnds = new RunEndFinder(config);
   }
 
   /** Connects if there is no session. */
   PrimarySession getSession() throws IOException {
-    if (session == null) {
-      PrimaryFinder.Primary primary = finder.findPrimary(config.get(), expectedTimeline);
+    PrimarySession current = session;
+    if (current == null) {
+      PrimaryFinder.Primary primary = finder.findPrimary(expectedTimeline.get());
       isOnlyCandidate = primary.isOnlyCandidate();
-      session = PrimarySession.openSession(config.get(), primary.address(), clock);
+      current = PrimarySession.openSession(config.get(), primary.address(), clock);
+      session = current;
     }
-    return session;
+    return current;
   }
 
   void closeSession() {
-    if (session != null) {
-      session.close();
+    PrimarySession current = session;
+    if (current != null) {
+      current.close();
     }
     session = null;
     verifiedProbes.clear();
+  }
+
+  void close() {
+    finder.close();
+    closeSession();
   }
 
   /** Reads from the present session. After a reconnection, first verify the range's end. */
@@ -68,12 +80,10 @@ final class LiveHistory implements WalInput {
 
   /** Returns a new end position, which includes every write that any client has seen. */
   WalPosition readEndPosition(@Nullable WalPosition previous) throws IOException {
-    // Without a synchronous replica, a deposed primary still commits, and would seem up to date.
-    if (!getSession().getLastProbe().isReplicated() && config.get().addresses().size() > 1) {
-      expectTimeline(finder.pollNewestTimeline(config.get()));
-    }
+    List<RunEnd> newEnds = List.of();
     if (previous != null) {
       verifyContinuation(previous);
+      newEnds = runEnds.findRunEnds(getSession(), previous.probe());
     }
     Probe probe = getSession().commitProbe();
     // The nonce proves that the WAL stream comes from the server that has committed (rule 17).
@@ -81,7 +91,14 @@ final class LiveHistory implements WalInput {
       throw new IOException("the streamed WAL lacks the message that the agent has just committed");
     }
     rememberProbe(probe);
-    return probe.getEndPosition();
+    WalPosition end =
+        previous == null
+            ? probe.getEndPosition()
+            : new WalPosition(probe.endLsn(), probe, previous.runEnds(), previous.bases());
+    for (RunEnd newEnd : newEnds) {
+      end = end.addRunEnd(newEnd);
+    }
+    return end;
   }
 
   /**
@@ -93,7 +110,9 @@ final class LiveHistory implements WalInput {
     verifyProbe(probe);
     for (TimelineHistory.Fork fork : getSession().getHistory().forks()) {
       boolean wasSynchronous = fork.parentTimeline() == probe.timeline() && probe.isReplicated();
-      if (fork.parentTimeline() >= probe.timeline() && !wasSynchronous && !followsShutdown(fork)) {
+      if (fork.parentTimeline() >= probe.timeline()
+          && !wasSynchronous
+          && !RunEndFinder.followsShutdown(getSession(), fork)) {
         throw createFailoverError(fork.parentTimeline(), fork.lsn());
       }
     }
@@ -105,6 +124,9 @@ final class LiveHistory implements WalInput {
       return;
     }
     expectTimeline(probe.timeline());
+    if (session != null && getSession().getHistory().timeline() < probe.timeline()) {
+      closeSession();
+    }
     PrimarySession current = getSession();
     if (probe.systemIdentifier() != current.getSystemIdentifier()) {
       throw new SourceDivergedException(
@@ -132,11 +154,15 @@ final class LiveHistory implements WalInput {
     rememberProbe(probe);
   }
 
-  /** Leaves a primary that {@code timeline} may have replaced. */
+  /**
+   * Fails the calls to a primary that {@code timeline} has replaced; any thread may call. A silent
+   * one would block them until the timeout, and one without a synchronous replica still commits.
+   */
   private void expectTimeline(long timeline) {
-    expectedTimeline = Math.max(expectedTimeline, timeline);
-    if (session != null && timeline > session.getHistory().timeline()) {
-      closeSession();
+    expectedTimeline.accumulateAndGet(timeline, Math::max);
+    PrimarySession current = session;
+    if (current != null && timeline > current.getHistory().timeline()) {
+      current.abortConnections();
     }
   }
 
@@ -159,16 +185,6 @@ final class LiveHistory implements WalInput {
                   describeServer(), Lsn.formatLsn(forkLsn.getAsLong()), probe.getEndPosition()));
     }
     return forkLsn.getAsLong();
-  }
-
-  /** A primary writes its shutdown checkpoint last, so a replica that has it has lost nothing. */
-  private boolean followsShutdown(TimelineHistory.Fork fork) throws IOException {
-    PrimarySession current = getSession();
-    long lastRecordLsn =
-        new WalRecordReader(current, current.getFormat(), fork.lsn()).readRecord().getPreviousLsn();
-    return new WalRecordReader(current, current.getFormat(), lastRecordLsn)
-        .readRecord()
-        .isShutdownCheckpoint();
   }
 
   private SourceDivergedException createFailoverError(long timeline, long forkLsn)

@@ -1,14 +1,13 @@
 package io.crosscut.postgres.source;
 
 import io.crosscut.connector.external.CutClosure.MarkerExtension;
+import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.PositionDependency;
-import io.crosscut.postgres.server.PrimarySession;
-import io.crosscut.postgres.wal.TimelineHistory;
 import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.postgres.wal.WalRecordReader;
-import io.crosscut.postgresclient.PostgresTokens;
+import io.crosscut.postgresclient.WalHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,27 +38,34 @@ final class MarkerExtender {
       }
     }
     long timeline = history.getSession().getHistory().timeline();
-    if (positions.stream().anyMatch(position -> position.history() > timeline)) {
+    if (positions.stream().anyMatch(position -> decodeTimeline(position) > timeline)) {
       // A client has reached a newer primary than this session.
       history.closeSession();
     }
     history.verifyContinuation(start);
-    WalPosition.Probe probe = start.probe();
-    if (!positions.stream().allMatch(probe.getEndPosition()::coversDependency)) {
-      probe = history.readEndPosition(start).probe();
+    WalPosition end = start.withLsn(start.probe().endLsn());
+    if (positions.stream().map(end::findPresence).anyMatch(Presence.ABSENT::equals)) {
+      end = history.readEndPosition(start);
     }
 
     long targetLsn = start.lsn();
+    List<ExternalDependency> unverifiable = new ArrayList<>();
     for (PositionDependency position : positions) {
-      OptionalLong lsn = findRequiredLsn(position, probe.endLsn());
-      if (lsn.isPresent()) {
-        targetLsn = Math.max(targetLsn, lsn.getAsLong());
-      } else {
+      long lsn = end.clampPosition(position);
+      boolean isInWal =
+          lsn <= end.lsn() && isOnTimeline(lsn, WalHistory.decodeHistory(position.history()));
+      if (isInWal) {
+        targetLsn = Math.max(targetLsn, lsn);
+      }
+      Presence presence = end.findPresence(position);
+      if (!isInWal || presence == Presence.LOST) {
         missing.add(position);
+      } else if (presence == Presence.UNVERIFIABLE) {
+        unverifiable.add(position);
       }
     }
     if (targetLsn == start.lsn()) {
-      return new MarkerExtension(proposed, missing);
+      return new MarkerExtension(proposed, missing, unverifiable);
     }
     WalRecordReader records =
         new WalRecordReader(history, history.getSession().getFormat(), start.lsn());
@@ -67,34 +73,16 @@ final class MarkerExtender {
       records.readRecord();
     }
     return new MarkerExtension(
-        new WalPosition(records.getLsn(), probe).createMarker(proposed.epoch()), missing);
+        end.withLsn(records.getLsn()).createMarker(proposed.epoch()), missing, unverifiable);
   }
 
-  /**
-   * A client's position includes the unflushed WAL of other sessions, which a crash or a
-   * synchronous failover discards. No commit in that WAL was visible, so such a position is
-   * clamped.
-   *
-   * @return empty if the server does not have {@code dependency}
-   */
-  private OptionalLong findRequiredLsn(PositionDependency dependency, long endLsn)
-      throws IOException {
-    PrimarySession session = history.getSession();
-    TimelineHistory timelines = session.getHistory();
-    OptionalLong forkLsn =
-        timelines.findEndLsn(
-            dependency.history() == PostgresTokens.UNKNOWN_TIMELINE
-                ? timelines.timeline()
-                : dependency.history());
-    if (forkLsn.isEmpty()) {
-      return forkLsn;
-    }
-    long lsn = Math.min(dependency.position(), forkLsn.getAsLong());
-    if (lsn <= endLsn) {
-      return OptionalLong.of(lsn);
-    }
-    return session.couldRecoveryDiscard(lsn)
-        ? OptionalLong.of(session.getRecoveryEndLsn())
-        : OptionalLong.empty();
+  /** Returns whether the server's WAL up to {@code lsn} can be that which a client has seen. */
+  private boolean isOnTimeline(long lsn, WalHistory seen) throws IOException {
+    OptionalLong endLsn = history.getSession().getHistory().findEndLsn(seen.timeline());
+    return endLsn.isPresent() && (seen.isReplica() || lsn <= endLsn.getAsLong());
+  }
+
+  private static long decodeTimeline(PositionDependency dependency) {
+    return WalHistory.decodeHistory(dependency.history()).timeline();
   }
 }

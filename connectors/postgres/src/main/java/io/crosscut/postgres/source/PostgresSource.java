@@ -1,27 +1,39 @@
 package io.crosscut.postgres.source;
 
 import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.external.DependencyCursor;
 import io.crosscut.connector.external.ServerInspection;
+import io.crosscut.connector.external.ServerInspection.Finding;
+import io.crosscut.connector.source.BlobAccess;
+import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.ContentInspection;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.RebuildOrigin;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.connector.source.StagedUploads;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.postgres.PostgresConfig;
+import io.crosscut.postgres.restore.PostgresRebuild;
+import io.crosscut.postgres.server.ContentInspector;
 import io.crosscut.postgres.server.PrimarySession;
 import io.crosscut.postgres.server.SettingsInspector;
 import io.crosscut.postgres.server.SlotKeeper;
+import io.crosscut.postgres.server.SqlConnection;
 import io.crosscut.postgres.wal.TokenScanner;
 import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.postgresclient.PostgresTokens;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +42,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The WAL of a primary and its successors, as one stream. */
-public final class PostgresSource implements Source, CutClosure, ServerInspection {
+public final class PostgresSource
+    implements Source, BlobAccess, StagedUploads, ContentInspection, CutClosure, ServerInspection {
   /** While markers are being placed, the tail needs no commit of its own. */
   private static final long MAX_TAIL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -38,10 +51,17 @@ public final class PostgresSource implements Source, CutClosure, ServerInspectio
       Comparator.comparingLong((WalPosition position) -> position.probe().timeline())
           .thenComparingLong(WalPosition::lsn);
 
+  @FunctionalInterface
+  private interface Query<T> {
+    T runQuery(SqlConnection primary) throws IOException;
+  }
+
   private final Supplier<PostgresConfig> config;
   private final LiveHistory history;
   private final SlotKeeper slots;
   private final SnapshotSpool spool;
+  private final BaseReplacer bases;
+  private final Disk disk;
   private final TokenScanner tokens = new TokenScanner();
   private long lastProposedEpoch;
 
@@ -51,6 +71,8 @@ public final class PostgresSource implements Source, CutClosure, ServerInspectio
     history = new LiveHistory(config, clock);
     slots = new SlotKeeper(config, clusterId);
     spool = new SnapshotSpool(config, disk);
+    bases = new BaseReplacer(config, clock, disk);
+    this.disk = disk;
   }
 
   /** Always true: each other method connects, and its error says why it cannot. */
@@ -65,6 +87,21 @@ public final class PostgresSource implements Source, CutClosure, ServerInspectio
   }
 
   @Override
+  public boolean isEmpty() throws IOException {
+    return !queryPrimary(primary -> ContentInspector.hasTableData(config.get(), primary));
+  }
+
+  @Override
+  public Optional<RebuildOrigin> findRebuildOrigin() throws IOException {
+    return RebuildOrigin.findIn(
+        queryPrimary(
+                primary ->
+                    primary.queryRow(
+                        "SELECT current_setting(?, true)", PostgresRebuild.ORIGIN_SETTING))
+            .getFirst());
+  }
+
+  @Override
   public boolean needsSnapshot() {
     return true;
   }
@@ -73,6 +110,8 @@ public final class PostgresSource implements Source, CutClosure, ServerInspectio
   public SourceSnapshot openSnapshot() throws IOException {
     slots.retainNewWal(history.getSession().getSqlConnection());
     tokens.reset();
+    bases.discardAttempt();
+    BaseCopy.deleteCopies(config.get(), disk);
     return spool.takeSnapshot(history.getSession());
   }
 
@@ -87,8 +126,11 @@ public final class PostgresSource implements Source, CutClosure, ServerInspectio
     if (firstEpoch > lastEpoch) {
       return List.of();
     }
-    WalPosition end =
-        history.readEndPosition(previous == null ? null : WalPosition.decodeMarker(previous));
+    WalPosition start = previous == null ? null : WalPosition.decodeMarker(previous);
+    WalPosition end = history.readEndPosition(start);
+    if (start != null) {
+      end = end.withBases(bases.proposeState(start, history.getSession()));
+    }
     lastProposedEpoch = Math.max(lastProposedEpoch, lastEpoch);
     return LongStream.rangeClosed(firstEpoch, lastEpoch).mapToObj(end::createMarker).toList();
   }
@@ -98,6 +140,9 @@ public final class PostgresSource implements Source, CutClosure, ServerInspectio
     PrimarySession session = history.getSession();
     if (session.getLastProbeAgeNanos() > MAX_TAIL_AGE_NANOS) {
       session.commitProbe();
+    } else {
+      // A candidate must notice a lost primary before it blames the writer.
+      session.getSqlConnection().queryRow("SELECT 1");
     }
     return session.getLastProbe().getEndPosition().createMarker(0);
   }
@@ -124,9 +169,36 @@ public final class PostgresSource implements Source, CutClosure, ServerInspectio
   }
 
   @Override
-  public void retainFrom(Marker marker) {
+  public void retainFrom(Marker marker) throws IOException {
+    WalPosition position = WalPosition.decodeMarker(marker);
     // The marker's nonce can be in the bytes before it.
-    slots.retainFrom(WalPosition.decodeMarker(marker).lsn() - Long.BYTES);
+    slots.retainFrom(position.lsn() - Long.BYTES);
+    bases.releaseParts(position.bases());
+  }
+
+  @Override
+  public List<Upload> listUploads() {
+    return bases.listUploads();
+  }
+
+  @Override
+  public void recordStoredUpload(UUID blobId) {
+    bases.recordStoredUpload(blobId);
+  }
+
+  @Override
+  public boolean readBlob(UUID blobId, long offset, ByteBuffer destination) throws IOException {
+    return bases.readBlob(blobId, offset, destination);
+  }
+
+  @Override
+  public boolean verifiesChunks(UUID blobId) {
+    return true;
+  }
+
+  @Override
+  public List<UUID> listObsoleteBlobs(List<BlobObject> objects) {
+    return objects.stream().map(object -> object.blob().id()).filter(bases::isPartLost).toList();
   }
 
   @Override
@@ -156,6 +228,15 @@ public final class PostgresSource implements Source, CutClosure, ServerInspectio
     return new MarkerExtender(history).extendMarker(proposed, required);
   }
 
+  /** The next writer may start a generation at a lower position than this process has released. */
+  @Override
+  public void releaseWriterState() {
+    history.closeSession();
+    slots.close();
+    bases.discardAttempt();
+    tokens.reset();
+  }
+
   @Override
   public List<Finding> inspectServer() throws IOException {
     return SettingsInspector.inspectServers(config.get(), slots.getSlotName());
@@ -163,7 +244,18 @@ public final class PostgresSource implements Source, CutClosure, ServerInspectio
 
   @Override
   public void close() {
-    history.closeSession();
+    bases.discardAttempt();
+    history.close();
     slots.close();
+  }
+
+  /** The agent does not reconnect after a failed inspection. */
+  private <T> T queryPrimary(Query<T> query) throws IOException {
+    try {
+      return query.runQuery(history.getSession().getSqlConnection());
+    } catch (IOException e) {
+      history.closeSession();
+      throw e;
+    }
   }
 }

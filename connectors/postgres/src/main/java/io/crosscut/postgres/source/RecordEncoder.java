@@ -1,19 +1,13 @@
 package io.crosscut.postgres.source;
 
-import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.platform.codec.ByteWriter;
+import io.crosscut.postgres.base.BaseChanges.Mutations;
 import java.io.IOException;
 
 /** Encodes the records of a source's only stream. */
 final class RecordEncoder {
-  /** Yields the mutations of one record. */
-  @FunctionalInterface
-  interface Mutations {
-    void visitMutations(MutationVisitor visitor) throws IOException;
-  }
-
   private final ByteWriter buffer = new ByteWriter();
   private final MutationWriter writer = new MutationWriter(buffer);
 

@@ -10,19 +10,18 @@ import io.crosscut.platform.PrivateFiles;
 import io.crosscut.postgres.PostgresConfig;
 import io.crosscut.postgres.base.BackupDirectory;
 import io.crosscut.postgres.base.BackupScanner;
-import io.crosscut.postgres.base.ServerDescription;
 import io.crosscut.postgres.server.BaseBackupReader;
 import io.crosscut.postgres.server.PrimarySession;
 import io.crosscut.postgres.server.ReplicationConnection;
+import io.crosscut.postgres.wal.BaseState;
 import io.crosscut.postgres.wal.WalCopier;
 import io.crosscut.postgres.wal.WalPosition;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -34,16 +33,6 @@ import org.jspecify.annotations.Nullable;
  * journal/postgres-snapshots.md.
  */
 final class SnapshotSpool {
-  /** Recovery needs these to be at least as high as in production. */
-  private static final String SETTINGS_QUERY =
-      """
-      SELECT name, setting FROM pg_settings
-      WHERE name IN ('max_connections', 'max_locks_per_transaction', 'max_prepared_transactions',
-                     'max_replication_slots', 'max_active_replication_origins', 'max_wal_senders',
-                     'max_worker_processes', 'max_slot_wal_keep_size', 'track_commit_timestamp',
-                     'wal_level', 'wal_log_hints')\
-      """;
-
   /** An empty file with this name and a snapshot's id marks that snapshot as persisted. */
   private static final String ID_FILE_PREFIX = "snapshot-";
 
@@ -61,11 +50,13 @@ final class SnapshotSpool {
     deleteUnusedSnapshots();
     PrivateFiles.createDirectories(config.get().spoolDirectory());
     Path root = config.get().spoolDirectory().resolve(getDirectoryPrefix() + UUID.randomUUID());
+    Closeable lock = SpoolLocks.createLockedDirectory(disk, root);
     try (BackupDirectory directory = new BackupDirectory(disk, root)) {
       copyServer(session, directory);
       directory.syncState();
-      return new Snapshot(root, directory);
-    } catch (IOException e) {
+      return new Snapshot(root, directory, lock);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
       disk.deleteRecursively(root);
       throw e;
     }
@@ -76,7 +67,10 @@ final class SnapshotSpool {
     for (Path root : listSnapshots()) {
       if (disk.exists(root.resolve(ID_FILE_PREFIX + snapshotId))) {
         try (BackupDirectory directory = new BackupDirectory(disk, root)) {
-          snapshot = new Snapshot(root, directory);
+          // The previous writer can be paused, and still hold the lock.
+          snapshot =
+              new Snapshot(
+                  root, directory, SpoolLocks.tryLockDirectory(disk, root).orElse(() -> {}));
         }
       }
     }
@@ -86,18 +80,13 @@ final class SnapshotSpool {
 
   private static void copyServer(PrimarySession session, BackupDirectory directory)
       throws IOException {
-    SortedMap<String, String> settings = new TreeMap<>();
-    for (List<String> row : session.getSqlConnection().queryRows(SETTINGS_QUERY)) {
-      settings.put(row.get(0), row.get(1));
-    }
-    directory.describeServer(
-        new ServerDescription(ServerDescription.FORMAT_VERSION, session.getFormat(), settings),
-        session.getHistory());
+    directory.describeServer(BaseBackupReader.describeServer(session), session.getHistory());
     // The copy can take longer than wal_sender_timeout.
     session.closeStreams();
     long startLsn;
     try (ReplicationConnection connection = session.openReplicationConnection()) {
-      startLsn = BaseBackupReader.copyFiles(connection, directory);
+      startLsn =
+          BaseBackupReader.copyFiles(connection, BaseBackupReader.Checkpoint.FAST, directory);
     }
     // Only this session is certain to continue the history of the copied files.
     WalPosition end = session.commitProbe().getEndPosition();
@@ -129,8 +118,13 @@ final class SnapshotSpool {
 
   private void deleteUnusedSnapshots() throws IOException {
     for (Path root : listSnapshots()) {
-      if (!openDirectories.contains(root)) {
-        deleteSnapshot(root);
+      if (openDirectories.contains(root)) {
+        continue;
+      }
+      try (Closeable lock = SpoolLocks.tryLockDirectory(disk, root).orElse(null)) {
+        if (lock != null) {
+          deleteSnapshot(root);
+        }
       }
     }
   }
@@ -148,14 +142,20 @@ final class SnapshotSpool {
 
   private final class Snapshot implements SourceSnapshot {
     private final Path root;
+    private final Closeable lock;
     private final Position position;
     private final BackupScanner scanner;
     private final RecordEncoder encoder = new RecordEncoder();
 
-    Snapshot(Path root, BackupDirectory directory) throws IOException {
+    Snapshot(Path root, BackupDirectory directory, Closeable lock) throws IOException {
       this.root = root;
-      position = new Position(Objects.requireNonNull(directory.getProgress()));
+      this.lock = lock;
       scanner = directory.openScanner();
+      position =
+          WalPosition.decodePosition(new Position(Objects.requireNonNull(directory.getProgress())))
+              .withBases(
+                  BaseState.createSeeded(directory.getWalStartLsn(), scanner.getTotalBytes()))
+              .encodePosition();
       openDirectories.add(root);
     }
 
@@ -186,7 +186,9 @@ final class SnapshotSpool {
     @Override
     public void close() throws IOException {
       openDirectories.remove(root);
-      deleteSnapshot(root);
+      try (lock) {
+        deleteSnapshot(root);
+      }
     }
   }
 }

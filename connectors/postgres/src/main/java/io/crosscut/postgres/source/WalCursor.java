@@ -6,19 +6,25 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.postgres.base.BackupKeys;
+import io.crosscut.postgres.base.BaseChanges;
+import io.crosscut.postgres.wal.BaseState;
 import io.crosscut.postgres.wal.Lsn;
 import io.crosscut.postgres.wal.WalCopier;
 import io.crosscut.postgres.wal.WalPosition;
 import java.io.IOException;
 import java.util.function.LongPredicate;
 
-/** Reads WAL entries. A delta that ends on a new timeline ends with that timeline's history. */
+/**
+ * Reads WAL entries. A delta that ends on a new timeline ends with that timeline's history, and
+ * then with the changes of its base backups.
+ */
 final class WalCursor implements SourceCursor {
   private final LiveHistory history;
   private final LongPredicate isEpochProposed;
   private final WalCopier copier;
   private final RecordEncoder encoder = new RecordEncoder();
   private long markerTimeline;
+  private BaseState markerBases;
 
   /** Covers all that the cursor has read, so a later session must have it too. */
   private WalPosition.Probe coveringProbe;
@@ -30,6 +36,7 @@ final class WalCursor implements SourceCursor {
     history.verifyProbe(start.probe());
     copier = new WalCopier(history, history.getSession().getFormat(), start.lsn(), start.lsn());
     markerTimeline = start.probe().timeline();
+    markerBases = start.bases();
     coveringProbe = start.probe();
   }
 
@@ -65,6 +72,10 @@ final class WalCursor implements SourceCursor {
       encoder.writeRecord(
           visitor -> visitor.put(UTF_8.encode(BackupKeys.TIMELINES), UTF_8.encode(text)), sink);
     }
+    for (BaseChanges.Mutations change : BaseChanges.listChanges(markerBases, end.bases())) {
+      encoder.writeRecord(change, sink);
+    }
+    markerBases = end.bases();
     return true;
   }
 

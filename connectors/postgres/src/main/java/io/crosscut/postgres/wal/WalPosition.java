@@ -1,32 +1,47 @@
 package io.crosscut.postgres.wal;
 
+import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.codec.ByteReader;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
-import io.crosscut.postgresclient.PostgresTokens;
+import io.crosscut.postgresclient.WalHistory;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The end of a WAL record.
  *
  * @param probe at or after {@code lsn}; a server that has it also has the same WAL before it
+ * @param runEnds the newest ends of runs between the base backup and {@code probe}, oldest first
  */
-public record WalPosition(long lsn, Probe probe) {
+public record WalPosition(long lsn, Probe probe, List<RunEnd> runEnds, BaseState bases) {
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_RUN_END_COUNT = 8;
 
   /**
    * A message that an agent has committed synchronously, so that the WAL up to it is durable.
    *
    * @param nonce the 8 bytes before {@code endLsn}: 4 random ones, and the transaction's id
    * @param isReplicated whether the commit has waited for a synchronous replica
+   * @param replicaCount the most replicas that the agent has seen connected to this run, up to
+   *     {@link #MAX_REPLICA_COUNT}
    */
   public record Probe(
-      long systemIdentifier, long timeline, long endLsn, long nonce, boolean isReplicated) {
+      long systemIdentifier,
+      long timeline,
+      long runId,
+      long endLsn,
+      long nonce,
+      boolean isReplicated,
+      int replicaCount) {
+    public static final int MAX_REPLICA_COUNT = 127;
+
     /** With this length, the record's last byte is the nonce's, and no padding follows. */
     public static final String MESSAGE_PREFIX = "crosscut-mark";
 
@@ -34,8 +49,14 @@ public record WalPosition(long lsn, Probe probe) {
       return (int) nonce;
     }
 
+    public boolean isInRunOf(Probe other) {
+      return systemIdentifier == other.systemIdentifier
+          && timeline == other.timeline
+          && runId == other.runId;
+    }
+
     public WalPosition getEndPosition() {
-      return new WalPosition(endLsn, this);
+      return new WalPosition(endLsn, this, List.of(), BaseState.UNKNOWN);
     }
   }
 
@@ -51,17 +72,32 @@ public record WalPosition(long lsn, Probe probe) {
         throw new CorruptDataException("a PostgreSQL position has the unknown version " + version);
       }
       long lsn = input.readVarLong();
-      return new WalPosition(
-          lsn,
-          new Probe(
-              input.readLong(),
-              input.readVarLong(),
-              lsn + input.readVarLong(),
-              input.readLong(),
-              input.readByte() != 0));
+      Probe probe = readProbe(input, lsn);
+      List<RunEnd> runEnds = new ArrayList<>();
+      for (int count = input.readByte(); count > 0; count--) {
+        runEnds.add(
+            new RunEnd(
+                input.readVarLong(),
+                input.readVarLong(),
+                input.readVarLong(),
+                input.readByte() != 0,
+                input.readByte() != 0));
+      }
+      return new WalPosition(lsn, probe, List.copyOf(runEnds), BaseState.readFrom(input));
     } catch (CorruptDataException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static Probe readProbe(ByteReader input, long lsn) throws CorruptDataException {
+    long systemIdentifier = input.readLong();
+    long timeline = input.readVarLong();
+    long runId = input.readVarLong();
+    long endLsn = lsn + input.readVarLong();
+    long nonce = input.readLong();
+    int replication = input.readByte() & 0xff;
+    return new Probe(
+        systemIdentifier, timeline, runId, endLsn, nonce, (replication & 1) != 0, replication >> 1);
   }
 
   public Position encodePosition() {
@@ -71,9 +107,20 @@ public record WalPosition(long lsn, Probe probe) {
             .writeVarLong(lsn)
             .writeLong(probe.systemIdentifier)
             .writeVarLong(probe.timeline)
+            .writeVarLong(probe.runId)
             .writeVarLong(probe.endLsn - lsn)
             .writeLong(probe.nonce)
-            .writeByte(probe.isReplicated ? 1 : 0);
+            .writeByte(probe.replicaCount << 1 | (probe.isReplicated ? 1 : 0))
+            .writeByte(runEnds.size());
+    for (RunEnd end : runEnds) {
+      output
+          .writeVarLong(end.timeline())
+          .writeVarLong(end.runId())
+          .writeVarLong(end.lsn())
+          .writeByte(end.isReplicaAhead() ? 1 : 0)
+          .writeByte(end.hasAsynchronousSetting() ? 1 : 0);
+    }
+    bases.writeTo(output);
     return new Position(Arrays.copyOf(output.getArray(), output.getSize()));
   }
 
@@ -81,18 +128,91 @@ public record WalPosition(long lsn, Probe probe) {
     return new Marker(epoch, List.of(encodePosition()));
   }
 
+  /** Returns a copy that also has {@code end}, and forgets the oldest one if it has too many. */
+  public WalPosition addRunEnd(RunEnd end) {
+    List<RunEnd> ends = new ArrayList<>(runEnds);
+    ends.add(end);
+    if (ends.size() > MAX_RUN_END_COUNT) {
+      ends.removeFirst();
+    }
+    return new WalPosition(lsn, probe, List.copyOf(ends), bases);
+  }
+
+  public WalPosition withLsn(long newLsn) {
+    return new WalPosition(newLsn, probe, runEnds, bases);
+  }
+
+  public WalPosition withBases(BaseState newBases) {
+    return new WalPosition(lsn, probe, runEnds, newBases);
+  }
+
+  /** Returns whether a cut that ends here has all commits that {@code dependency} stands for. */
+  public Presence findPresence(PositionDependency dependency) {
+    WalHistory history = WalHistory.decodeHistory(dependency.history());
+    Optional<RunEnd> ownEnd = findRunEnd(dependency);
+    boolean isCurrentRun = history.timeline() == probe.timeline && history.runId() == probe.runId;
+    // Without its own end, any end before the position can be the one that has discarded it.
+    boolean isLost =
+        ownEnd.map(List::of).orElse(isCurrentRun ? List.of() : runEnds).stream()
+            .anyMatch(
+                end ->
+                    end.timeline() >= history.timeline()
+                        && dependency.position() > end.lsn()
+                        && end.losesCommits(history));
+    // A position beyond the probe can be of a later run, which a later marker knows.
+    if (isLost && (ownEnd.isPresent() || dependency.position() <= probe.endLsn)) {
+      return Presence.LOST;
+    }
+    if (history.timeline() > probe.timeline || clampPosition(dependency) > lsn) {
+      return Presence.ABSENT;
+    }
+    boolean isVerified;
+    if (history.isReplica()) {
+      isVerified =
+          history.timeline() >= (runEnds.isEmpty() ? probe.timeline : runEnds.getFirst().timeline())
+              && !mayBeOnAbandonedTimeline(history, dependency.position());
+    } else if (ownEnd.isPresent()) {
+      // A reader can have seen the commit of a session that has set synchronous_commit itself.
+      isVerified = dependency.position() <= ownEnd.get().lsn() || history.followsCommit();
+    } else {
+      isVerified = isCurrentRun;
+    }
+    return isVerified ? Presence.PRESENT : Presence.UNVERIFIABLE;
+  }
+
   /**
-   * Returns whether a cut that ends here has {@code dependency}, provided that the server has lost
-   * no acknowledged write since the client saw it. A loss is reported as a break.
+   * Returns whether a replica's {@code position} can be in WAL that a failover has discarded, and
+   * that the replica has replayed from its own files, as a former primary does without a rewind. A
+   * client then names the end of a record plus 1, and no streamed position is odd.
    */
-  public boolean coversDependency(PositionDependency dependency) {
-    return dependency.streamId() == PostgresTokens.computeStreamId(probe.systemIdentifier)
-        && dependency.history() <= probe.timeline
-        && dependency.position() <= lsn;
+  private boolean mayBeOnAbandonedTimeline(WalHistory history, long position) {
+    return position % 2 == 1
+        && history.timeline() < probe.timeline
+        && runEnds.stream()
+            .filter(end -> end.timeline() == history.timeline())
+            .allMatch(end -> position - 1 > end.lsn());
+  }
+
+  /**
+   * Returns the part of {@code dependency} that has survived its run. A client's position includes
+   * the WAL of other sessions' unfinished commits, which a crash or a failover discards.
+   */
+  public long clampPosition(PositionDependency dependency) {
+    return Math.min(
+        dependency.position(), findRunEnd(dependency).map(RunEnd::lsn).orElse(Long.MAX_VALUE));
+  }
+
+  private Optional<RunEnd> findRunEnd(PositionDependency dependency) {
+    WalHistory history = WalHistory.decodeHistory(dependency.history());
+    return runEnds.stream().filter(end -> end.endsHistory(history)).findFirst();
   }
 
   @Override
   public String toString() {
-    return Lsn.formatLsn(lsn) + " on timeline " + probe.timeline;
+    return Lsn.formatLsn(lsn)
+        + " on timeline "
+        + probe.timeline
+        + ", base backup from "
+        + Lsn.formatLsn(bases.current().startLsn());
   }
 }

@@ -24,6 +24,7 @@ public final class WalRecord {
   private static final int XLOG_MANAGER = 0;
   private static final int XLOG_CHECKPOINT_SHUTDOWN = 0x00;
   private static final int XLOG_SWITCH = 0x40;
+  private static final int XLOG_OVERWRITE_CONTRECORD = 0xD0;
 
   private static final int TRANSACTION_MANAGER = 1;
   private static final int XACT_COMMIT = 0x00;
@@ -80,6 +81,12 @@ public final class WalRecord {
 
   public boolean isShutdownCheckpoint() {
     return getManager() == XLOG_MANAGER && getInfo() == XLOG_CHECKPOINT_SHUTDOWN;
+  }
+
+  /** Returns whether it is the last record of a shutdown, or the first one after a crash. */
+  public boolean isRunBoundary() {
+    return isShutdownCheckpoint()
+        || (getManager() == XLOG_MANAGER && getInfo() == XLOG_OVERWRITE_CONTRECORD);
   }
 
   boolean isSegmentSwitch() {

@@ -1,5 +1,6 @@
 package io.crosscut.s3.bucket;
 
+import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.s3.S3Config;
@@ -8,17 +9,13 @@ import io.crosscut.s3client.VersionReference;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
@@ -29,14 +26,21 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** One bucket, through whichever of its endpoints answers. Thread-safe. */
 public final class Bucket implements Closeable {
+  /** A larger object becomes a blob. This is part of what determines a marker's records. */
+  public static final int MAX_INLINE_BYTES = 1 << 20;
+
   /** A request that may be repeated. */
   public interface Request<T> {
     T sendRequest(S3Client client) throws IOException;
   }
 
-  /** Reads an object's content. It may be called again, with another reply. */
+  /** Reads an object's content. It may be called again, also concurrently, with another reply. */
   public interface ContentReader<T> {
     T readContent(ObjectHeader header, InputStream content) throws IOException;
+  }
+
+  private interface ReplyReader<T> {
+    T readReply(ResponseInputStream<GetObjectResponse> content) throws IOException;
   }
 
   /** A version, and the token in its metadata. */
@@ -49,11 +53,20 @@ public final class Bucket implements Closeable {
   public static final class RefusedException extends IOException {
     private final int statusCode;
     private final String errorCode;
+    private final boolean isDeleteMarker;
 
     RefusedException(String message, S3Exception cause) {
       super(message, cause);
       statusCode = cause.statusCode();
       errorCode = cause.awsErrorDetails() == null ? "" : "" + cause.awsErrorDetails().errorCode();
+      isDeleteMarker =
+          cause.awsErrorDetails() != null
+              && cause
+                  .awsErrorDetails()
+                  .sdkHttpResponse()
+                  .firstMatchingHeader("x-amz-delete-marker")
+                  .filter("true"::equals)
+                  .isPresent();
     }
 
     public int getStatusCode() {
@@ -66,14 +79,13 @@ public final class Bucket implements Closeable {
   }
 
   private final S3Config config;
-  private final List<S3Client> clients;
-  private final AtomicInteger endpointIndex = new AtomicInteger();
+  private final Endpoints endpoints;
   private volatile AwsCredentials credentials;
 
   public Bucket(S3Config config, Duration timeout) throws IOException {
     this.config = config;
     credentials = S3Clients.readCredentials(config.credentialsFile());
-    clients = S3Clients.createClients(config, () -> credentials, timeout);
+    endpoints = new Endpoints(config, S3Clients.createClients(config, () -> credentials, timeout));
   }
 
   public String getName() {
@@ -84,36 +96,18 @@ public final class Bucket implements Closeable {
     credentials = S3Clients.readCredentials(config.credentialsFile());
   }
 
-  /**
-   * Sends {@code request} to the endpoint that answered last, and after a failure to each next one.
-   * The first is tried twice, because a pooled connection may be from before a restart.
-   */
+  /** See {@link Endpoints#sendRequest}. */
   public <T> T callServer(String action, Request<T> request) throws IOException {
-    int firstIndex = endpointIndex.get();
-    for (int attempt = 0; ; attempt++) {
-      int index = (firstIndex + attempt) % clients.size();
-      try {
-        T result = request.sendRequest(clients.get(index));
-        endpointIndex.compareAndSet(firstIndex, index);
-        return result;
-      } catch (SourceTrimmedException e) {
-        throw e;
-      } catch (IOException | SdkException | UncheckedIOException e) {
-        String message =
-            "cannot %s in bucket '%s' at %s: %s"
-                .formatted(action, getName(), config.endpoints().get(index), e.getMessage());
-        if (e instanceof S3Exception refusal && refusal.statusCode() < 500) {
-          throw new RefusedException(message, refusal);
-        }
-        if (attempt == clients.size() || Thread.currentThread().isInterrupted()) {
-          throw new IOException(message, e);
-        }
-      }
-    }
+    return endpoints.sendRequest(action, request);
+  }
+
+  /** See {@link Endpoints#sendHedgedRequest}. */
+  <T> T sendRead(String action, Request<T> request) throws IOException {
+    return endpoints.sendHedgedRequest(action, request);
   }
 
   public Status readStatus() throws IOException {
-    return callServer(
+    return sendRead(
         "read the versioning state",
         client -> {
           GetBucketVersioningResponse response =
@@ -148,27 +142,82 @@ public final class Bucket implements Closeable {
                     MetadataToken.readToken(getName(), key, response.metadata())));
   }
 
+  /**
+   * Acts like {@link #describeVersion} for the newest version, and adds its value to {@code values}
+   * unless it is a blob.
+   */
+  public Optional<Description> downloadNewest(String key, ValueCache values) throws IOException {
+    try {
+      return Optional.of(
+          sendRead(
+              "read '" + key + "'",
+              client ->
+                  consumeReply(
+                      client.getObject(
+                          request ->
+                              request
+                                  .bucket(getName())
+                                  .key(key)
+                                  .checksumMode(ChecksumMode.ENABLED)),
+                      content -> cacheValue(key, content, values))));
+    } catch (RefusedException e) {
+      if (e.getStatusCode() == 404 || e.getStatusCode() == 405) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  /** Returns the header and the content of {@code version}, which is no blob. */
+  public byte[] readValue(ObjectVersion version) throws IOException {
+    return readObject(
+        version, 0, version.size(), (header, content) -> header.readValue(content, version.size()));
+  }
+
   public ObjectHeader readHeader(ObjectVersion version) throws IOException {
-    return ObjectHeader.fromResponse(
-        headObject(version.key(), version.versionId())
-            .orElseThrow(() -> describeLoss(version))
-            .sdkHttpResponse());
+    Optional<HeadObjectResponse> response = headObject(version.key(), version.versionId());
+    if (response.isEmpty()) {
+      throw explainAbsence(version);
+    }
+    return ObjectHeader.fromResponse(response.get().sdkHttpResponse());
+  }
+
+  /**
+   * Returns whether {@code key} has that version or delete marker; any, if {@code versionId} is
+   * null.
+   */
+  public boolean hasVersion(String key, @Nullable String versionId) throws IOException {
+    try {
+      var _ = sendHeadRequest(key, versionId);
+      return true;
+    } catch (RefusedException e) {
+      if (e.getStatusCode() == 404 || e.getStatusCode() == 405) {
+        return e.getStatusCode() == 405 || e.isDeleteMarker;
+      }
+      throw e;
+    }
+  }
+
+  /** Throws {@link SourceDivergedException} unless {@code version} exists or can have expired. */
+  public void verifyVersion(ObjectVersion version) throws IOException {
+    if (!hasVersion(version.key(), version.versionId()) && isLost(version)) {
+      throw describeDivergence(version);
+    }
   }
 
   /**
    * Passes {@code length} bytes of {@code version} from {@code offset} to {@code reader}, which
    * must read all of them. The SDK checks a whole object against the checksum of its upload.
    *
-   * @throws SourceTrimmedException if the version no longer exists
+   * @throws SourceTrimmedException if the version has expired
+   * @throws SourceDivergedException if the server has lost it
    */
   public <T> T readObject(ObjectVersion version, long offset, long length, ContentReader<T> reader)
       throws IOException {
     boolean isWhole = length == version.size();
-    try {
-      return callServer(
-          "read " + version.describeVersion(),
-          client -> {
-            ResponseInputStream<GetObjectResponse> content =
+    Request<T> download =
+        client ->
+            consumeReply(
                 client.getObject(
                     request ->
                         request
@@ -177,31 +226,70 @@ public final class Bucket implements Closeable {
                             .versionId(version.versionId())
                             .checksumMode(isWhole ? ChecksumMode.ENABLED : null)
                             .range(
-                                isWhole ? null : "bytes=" + offset + "-" + (offset + length - 1)));
-            try {
-              verifyReply(version, length, content.response());
-              T result =
-                  reader.readContent(
-                      ObjectHeader.fromResponse(content.response().sdkHttpResponse()), content);
-              if (content.read() >= 0) {
-                throw new IOException("the reply has more than " + length + " bytes");
-              }
-              content.close();
-              return result;
-            } catch (IOException | RuntimeException e) {
-              // close() would download the rest.
-              content.abort();
-              throw e;
-            }
-          });
+                                isWhole ? null : "bytes=" + offset + "-" + (offset + length - 1))),
+                content -> {
+                  verifyReply(version, length, content.response());
+                  T result =
+                      reader.readContent(
+                          ObjectHeader.fromResponse(content.response().sdkHttpResponse()), content);
+                  requireEnd(content);
+                  return result;
+                });
+    String action = "read " + version.describeVersion();
+    try {
+      return length <= MAX_INLINE_BYTES ? sendRead(action, download) : callServer(action, download);
     } catch (RefusedException e) {
-      throw e.getStatusCode() == 404 ? describeLoss(version) : e;
+      throw e.getStatusCode() == 404 ? explainAbsence(version) : e;
     }
   }
 
   @Override
   public void close() {
-    clients.forEach(S3Client::close);
+    endpoints.close();
+  }
+
+  private Description cacheValue(
+      String key, ResponseInputStream<GetObjectResponse> content, ValueCache values)
+      throws IOException {
+    GetObjectResponse response = content.response();
+    if (response.contentLength() == null || response.lastModified() == null) {
+      throw new IOException("the reply lacks Content-Length or Last-Modified");
+    }
+    ObjectVersion version =
+        new ObjectVersion(
+            key,
+            VersionListing.getVersionId(response.versionId()),
+            response.lastModified().getEpochSecond(),
+            response.contentLength(),
+            false);
+    if (version.size() > MAX_INLINE_BYTES) {
+      content.abort();
+    } else {
+      byte[] value =
+          ObjectHeader.fromResponse(response.sdkHttpResponse()).readValue(content, version.size());
+      requireEnd(content);
+      values.addValue(version, value);
+    }
+    return new Description(version, MetadataToken.readToken(getName(), key, response.metadata()));
+  }
+
+  private static <T> T consumeReply(
+      ResponseInputStream<GetObjectResponse> content, ReplyReader<T> reader) throws IOException {
+    try {
+      return reader.readReply(content);
+    } catch (IOException | RuntimeException e) {
+      // close() would download the rest.
+      content.abort();
+      throw e;
+    }
+  }
+
+  /** The SDK compares the checksum at the end of the content. */
+  private static void requireEnd(InputStream content) throws IOException {
+    if (content.read() >= 0) {
+      throw new IOException("the reply is longer than its Content-Length");
+    }
+    content.close();
   }
 
   /** The version "null" is overwritten while versioning is suspended. */
@@ -219,18 +307,53 @@ public final class Bucket implements Closeable {
   private Optional<HeadObjectResponse> headObject(String key, @Nullable String versionId)
       throws IOException {
     try {
-      return Optional.of(
-          callServer(
-              "read the metadata of '" + key + "'",
-              client ->
-                  client.headObject(
-                      request -> request.bucket(getName()).key(key).versionId(versionId))));
+      return Optional.of(sendHeadRequest(key, versionId));
     } catch (RefusedException e) {
       if (e.getStatusCode() == 404 || e.getStatusCode() == 405) {
         return Optional.empty();
       }
       throw e;
     }
+  }
+
+  private HeadObjectResponse sendHeadRequest(String key, @Nullable String versionId)
+      throws IOException {
+    return sendRead(
+        "read the metadata of '" + key + "'",
+        client ->
+            client.headObject(request -> request.bucket(getName()).key(key).versionId(versionId)));
+  }
+
+  private IOException explainAbsence(ObjectVersion version) throws IOException {
+    return isLost(version) ? describeDivergence(version) : describeLoss(version);
+  }
+
+  /** Asks again after another request has succeeded, because a divergence needs an operator. */
+  private boolean isLost(ObjectVersion absent) throws IOException {
+    boolean isExpired = canHaveExpired(absent);
+    if (hasVersion(absent.key(), absent.versionId())) {
+      throw new IOException(
+          "bucket '%s' was briefly without %s".formatted(getName(), absent.describeVersion()));
+    }
+    return !isExpired;
+  }
+
+  /**
+   * Only an old version may be deleted: one that a newer version has replaced, or a delete marker
+   * that was the last of its key.
+   */
+  private boolean canHaveExpired(ObjectVersion absent) throws IOException {
+    return readStatus().serverSecond() - absent.modifiedSecond() > config.getMaxUploadS()
+        && VersionListing.findFirstVersion(this, absent.key())
+            .filter(newest -> newest.key().equals(absent.key()))
+            .map(newest -> newest.modifiedSecond() >= absent.modifiedSecond())
+            .orElse(absent.isDeleteMarker());
+  }
+
+  private SourceDivergedException describeDivergence(ObjectVersion version) {
+    return new SourceDivergedException(
+        "bucket '%s' no longer has %s: the server has lost data, or the version was deleted by its id"
+            .formatted(getName(), version.describeVersion()));
   }
 
   private SourceTrimmedException describeLoss(ObjectVersion version) {

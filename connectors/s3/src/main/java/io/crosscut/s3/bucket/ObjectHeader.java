@@ -5,8 +5,10 @@ import io.crosscut.s3client.MetadataToken;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,7 +19,7 @@ import software.amazon.awssdk.http.SdkHttpResponse;
 
 /**
  * The HTTP headers that belong to an object version. In a backup, their encoding precedes the
- * object's content in one value. That is a stored format, which docs/s3.md specifies.
+ * object's content in one value. That is a stored format, which docs/reference/s3.md specifies.
  *
  * @param values by lowercase header name
  */
@@ -61,6 +63,17 @@ public record ObjectHeader(SortedMap<String, String> values) {
       values.put(input.readUTF(), input.readUTF());
     }
     return new ObjectHeader(values);
+  }
+
+  /** Returns the encoded header, followed by {@code contentBytes} bytes of {@code content}. */
+  byte[] readValue(InputStream content, long contentBytes) throws IOException {
+    byte[] header = encodeHeader();
+    byte[] value = Arrays.copyOf(header, header.length + (int) contentBytes);
+    int byteCount = content.readNBytes(value, header.length, (int) contentBytes);
+    if (byteCount < contentBytes) {
+      throw new EOFException("the reply ends after " + byteCount + " bytes of " + contentBytes);
+    }
+    return value;
   }
 
   public byte[] encodeHeader() throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.s3client.VersionReference;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A version or delete marker, as the server describes it.
@@ -21,6 +22,11 @@ public record ObjectVersion(
   public static long computeFingerprint(String key, String versionId) {
     byte[] bytes = (versionId + " " + key).getBytes(UTF_8);
     return Hashes.computeHash(bytes, 0, bytes.length);
+  }
+
+  /** Returns {@code later}, which was seen after {@code earlier}, unless its second is lower. */
+  public static ObjectVersion selectNewer(@Nullable ObjectVersion earlier, ObjectVersion later) {
+    return earlier != null && earlier.modifiedSecond > later.modifiedSecond ? earlier : later;
   }
 
   public long computeFingerprint() {

@@ -1,5 +1,6 @@
 package io.crosscut.s3.bucket;
 
+import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.s3.bucket.Bucket.RefusedException;
 import java.io.IOException;
@@ -23,7 +24,7 @@ public final class Retries {
     for (int failureCount = 0; ; failureCount++) {
       try {
         return attempt.runAttempt();
-      } catch (SourceTrimmedException | RefusedException e) {
+      } catch (SourceTrimmedException | SourceDivergedException | RefusedException e) {
         throw e;
       } catch (IOException e) {
         if (failureCount == 0) {

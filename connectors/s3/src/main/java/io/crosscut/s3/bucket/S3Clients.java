@@ -1,17 +1,13 @@
 package io.crosscut.s3.bucket;
 
+import io.crosscut.platform.CaFiles;
 import io.crosscut.s3.S3Config;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -112,21 +108,12 @@ final class S3Clients {
   }
 
   private static TrustManager[] readTrustManagers(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        store.setCertificateEntry("ca-" + store.size(), certificate);
-      }
-      if (store.size() == 0) {
-        throw new CertificateException("the file is empty");
-      }
+    try {
       TrustManagerFactory factory =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(store);
+      factory.init(CaFiles.readTrustStore(file));
       return factory.getTrustManagers();
-    } catch (GeneralSecurityException | NoSuchFileException e) {
+    } catch (GeneralSecurityException e) {
       throw new IOException("ca_file " + file + " is not a file of PEM certificates", e);
     }
   }

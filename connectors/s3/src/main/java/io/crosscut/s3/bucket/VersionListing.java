@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
@@ -19,6 +20,8 @@ import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
  */
 public final class VersionListing {
   public static final int MAX_PAGE_SIZE = 1000;
+
+  private record Page(List<ObjectVersion> versions, ListObjectVersionsResponse response) {}
 
   private final Bucket bucket;
   private final @Nullable String prefix;
@@ -33,16 +36,31 @@ public final class VersionListing {
     this.pageSize = pageSize;
   }
 
+  /** Returns the newest version of the first key that starts with {@code prefix}. */
+  public static Optional<ObjectVersion> findFirstVersion(Bucket bucket, String prefix)
+      throws IOException {
+    VersionListing listing = new VersionListing(bucket, prefix, 1);
+    List<ObjectVersion> page = List.of();
+    while (page.isEmpty() && !listing.isFinished()) {
+      page = listing.readPage();
+    }
+    return page.stream().findFirst();
+  }
+
   public boolean isFinished() {
     return isFinished;
   }
 
   /** Returns the next page, without directory placeholders. It can be empty before the end. */
   public List<ObjectVersion> readPage() throws IOException {
-    return bucket.callServer("list versions", this::requestPage);
+    Page page = bucket.sendRead("list versions", this::requestPage);
+    isFinished = !Boolean.TRUE.equals(page.response.isTruncated());
+    keyMarker = page.response.nextKeyMarker();
+    versionIdMarker = page.response.nextVersionIdMarker();
+    return page.versions;
   }
 
-  private List<ObjectVersion> requestPage(S3Client client) throws IOException {
+  private Page requestPage(S3Client client) throws IOException {
     List<Boolean> deleteMarkerFlags = new ArrayList<>();
     ListObjectVersionsResponse page =
         client.listObjectVersions(
@@ -88,10 +106,7 @@ public final class VersionListing {
       }
     }
     versions.removeIf(version -> version.toReference().isDirectoryPlaceholder());
-    isFinished = !Boolean.TRUE.equals(page.isTruncated());
-    keyMarker = page.nextKeyMarker();
-    versionIdMarker = page.nextVersionIdMarker();
-    return versions;
+    return new Page(versions, page);
   }
 
   static String getVersionId(@Nullable String reportedId) {

@@ -34,14 +34,15 @@ final class BucketLister implements AutoCloseable {
   record VersionFound(ObjectVersion version) implements Event {}
 
   /** Follows the versions that the pass has found. */
-  record PassCompleted(long passNumber, Listing listing) implements Event {}
+  record PassCompleted(long passNumber, Listing listing, @Nullable ObjectVersion newestVersion)
+      implements Event {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BucketLister.class);
   private static final int MAX_QUEUED_EVENT_COUNT = 10_000;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
   private final SourceConnection connection;
-  private final Coverage coverage;
+  private final VersionIndex index;
   private final BlockingQueue<Event> events = new ArrayBlockingQueue<>(MAX_QUEUED_EVENT_COUNT);
   private final Semaphore passRequests = new Semaphore(0);
   private final Semaphore passCommits = new Semaphore(0);
@@ -52,9 +53,9 @@ final class BucketLister implements AutoCloseable {
   private volatile boolean isClosed;
 
   BucketLister(
-      SourceConnection connection, Coverage coverage, Link start, Listing listing, long epoch) {
+      SourceConnection connection, VersionIndex index, Link start, Listing listing, long epoch) {
     this.connection = connection;
-    this.coverage = coverage;
+    this.index = index;
     endedEpoch = epoch;
     thread =
         Thread.ofPlatform()
@@ -146,8 +147,8 @@ final class BucketLister implements AutoCloseable {
     try {
       for (Link link = start; link != null; ) {
         MarkerNode node = connection.markers().readNode(link);
-        node.entries().forEach(entry -> coverage.index().addVersion(entry.version()));
-        link = coverage.index().isListed(node.progress().maxSecond()) ? null : node.parent();
+        node.entries().forEach(entry -> index.addVersion(entry.version()));
+        link = index.isListed(node.progress().maxSecond()) ? null : node.parent();
       }
       return true;
     } catch (SourceTrimmedException expired) {
@@ -165,9 +166,10 @@ final class BucketLister implements AutoCloseable {
         Math.max(
             previous.listedSecond(),
             repeatUntilSuccess(connection::readServerSecond) - connection.config().getMaxUploadS());
-    LongSet unseenFingerprints = coverage.index().copyFingerprints();
+    LongSet unseenFingerprints = index.copyFingerprints();
     StateDigest previousState = new StateDigest(previous.listedSecond());
     StateDigest state = new StateDigest(listedSecond);
+    ObjectVersion newestVersion = null;
     int versionsPerS = connection.config().getListingVersionsPerS();
     VersionListing listing =
         new VersionListing(
@@ -179,7 +181,8 @@ final class BucketLister implements AutoCloseable {
         unseenFingerprints.remove(version.computeFingerprint());
         previousState.addVersion(version);
         state.addVersion(version);
-        if (!coverage.includesVersion(version)) {
+        newestVersion = ObjectVersion.selectNewer(newestVersion, version);
+        if (!index.isListed(version.modifiedSecond()) && !index.containsVersion(version)) {
           events.put(new VersionFound(version));
         }
       }
@@ -192,22 +195,31 @@ final class BucketLister implements AutoCloseable {
     }
     if (!unseenFingerprints.isEmpty()) {
       throw describeDivergence(
+          previous,
           "has lost %d recent versions that the backup has".formatted(unseenFingerprints.size()),
           "");
     }
     if (previous.digest() != 0 && previous.digest() != previousState.getDigest()) {
       throw describeDivergence(
+          previous,
           "no longer has the state that it had at "
               + Instant.ofEpochSecond(previous.listedSecond()),
-          ", or an upload took longer than max_upload_s");
+          " an upload took longer than max_upload_s,");
     }
-    return new PassCompleted(passNumber, new Listing(listedSecond, state.getDigest(), epoch));
+    return new PassCompleted(
+        passNumber, new Listing(listedSecond, state.getDigest(), epoch), newestVersion);
   }
 
-  private SourceDivergedException describeDivergence(String problem, String otherCause) {
+  /**
+   * The loss can be as old as the start of the {@code previous} pass, so later cuts are flagged.
+   */
+  private SourceDivergedException describeDivergence(
+      Listing previous, String problem, String otherCause) {
     return new SourceDivergedException(
-        "bucket '%s' %s: the server has lost data, or a version was deleted by its id%s"
-            .formatted(connection.config().bucket(), problem, otherCause));
+        ("bucket '%s' %s: the server has lost data, a version was deleted by its id,%s or an object"
+                + " 'a' hides 'a/b' from MinIO's listings")
+            .formatted(connection.config().bucket(), problem, otherCause),
+        previous.allItemsEpoch() == 0 ? Long.MAX_VALUE : previous.allItemsEpoch());
   }
 
   private <T> T repeatUntilSuccess(Attempt<T> attempt) throws InterruptedException {

@@ -43,37 +43,35 @@ final class KeyResolver {
       Set<String> missingIds) {}
 
   private final Bucket bucket;
-  private final Coverage coverage;
+  private final VersionIndex index;
   private final Request request;
   private final Resolution resolution;
 
   /** Whether the walk from the newest version has reached the one that the cut will have. */
   private boolean isStateDecided;
 
-  private KeyResolver(Bucket bucket, Coverage coverage, Request request) {
+  private KeyResolver(Bucket bucket, VersionIndex index, Request request) {
     this.bucket = bucket;
-    this.coverage = coverage;
+    this.index = index;
     this.request = request;
     resolution =
         new Resolution(new ArrayList<>(), new HashMap<>(), new HashSet<>(request.versionIds()));
   }
 
-  static Resolution resolveKey(Bucket bucket, Coverage coverage, Request request)
+  static Resolution resolveKey(
+      Bucket bucket, VersionPrefetcher prefetcher, VersionIndex index, Request request)
       throws IOException {
-    KeyResolver resolver = new KeyResolver(bucket, coverage, request);
-    resolver.walkVersions();
+    KeyResolver resolver = new KeyResolver(bucket, index, request);
+    resolver.walkVersions(prefetcher);
     return resolver.resolution;
   }
 
-  private void walkVersions() throws IOException {
-    // Most keys are written once, and HEAD is far cheaper than a listing.
+  private void walkVersions(VersionPrefetcher prefetcher) throws IOException {
+    // Most keys are written once, and need no listing.
     Optional<Description> newest = Optional.empty();
     try {
       if (request.versionIds().size() == 1) {
-        newest =
-            bucket
-                .describeVersion(request.key(), null)
-                .filter(found -> request.versionIds().contains(found.version().versionId()));
+        newest = prefetcher.describeIfNewest(request.key(), request.versionIds().iterator().next());
       }
     } catch (RefusedException e) {
       // A false token can name an invalid key. The listing tells whether the version exists.
@@ -130,16 +128,15 @@ final class KeyResolver {
    */
   private void visitVersion(ObjectVersion version) {
     boolean isRequired = resolution.missingIds().remove(version.versionId());
-    if (coverage.hasRecent(version)) {
+    if (index.containsVersion(version)) {
       isStateDecided = true;
       return;
     }
-    boolean isState =
-        !isStateDecided && (isRequired || coverage.index().mayInclude(version.modifiedSecond()));
+    boolean isState = !isStateDecided && (isRequired || index.mayInclude(version.modifiedSecond()));
     isStateDecided |= isState;
     // An upload that has taken longer than max_upload_s appears after its time was listed.
     boolean isNew =
-        !coverage.index().isListed(version.modifiedSecond())
+        !index.isListed(version.modifiedSecond())
             || request.journaledIds().contains(version.versionId());
     if ((isState || isRequired) && isNew) {
       resolution.entries().add(new Entry(version, !isState));

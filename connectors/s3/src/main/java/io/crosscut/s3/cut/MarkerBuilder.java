@@ -5,13 +5,14 @@ import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.s3.bucket.Futures;
+import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.cut.BucketLister.Event;
 import io.crosscut.s3.cut.BucketLister.PassCompleted;
 import io.crosscut.s3.cut.BucketLister.VersionFound;
 import io.crosscut.s3.log.MarkerNode;
 import io.crosscut.s3.log.MarkerNode.Entry;
 import io.crosscut.s3.log.MarkerNode.Link;
-import io.crosscut.s3.log.MarkerNode.Listing;
 import io.crosscut.s3.log.MarkerNode.Progress;
 import io.crosscut.s3client.VersionReference;
 import java.io.IOException;
@@ -20,6 +21,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +42,8 @@ public final class MarkerBuilder implements AutoCloseable {
   private static final Duration EVENT_POLL_INTERVAL = Duration.ofMillis(5);
 
   private final SourceConnection connection;
-  private final Coverage coverage;
+  private final VersionIndex versionIndex;
+  private final HiddenKeys hiddenKeys;
 
   /** From the last marker that the caller has continued, to the tip. */
   private final Deque<Link> path = new ArrayDeque<>();
@@ -52,16 +56,25 @@ public final class MarkerBuilder implements AutoCloseable {
   /** No result is returned before the tip has the journal up to here, also after a failure. */
   private long requiredJournalOffset;
 
+  /** The newest version of the last result. */
+  private @Nullable ObjectVersion verifiedVersion;
+
+  /** The check of {@link #verifiedVersion} that runs while the last node is appended. */
+  private @Nullable FutureTask<Boolean> verification;
+
   private @Nullable BucketLister lister;
+  private @Nullable VersionPrefetcher prefetcher;
   private long includedPassNumber;
   private long requestedPassNumber;
   private long requestedPassEpoch = -1;
 
   public MarkerBuilder(
-      SourceConnection connection, Link start, Progress progress, Coverage coverage) {
+      SourceConnection connection, Link start, Progress progress, VersionIndex versionIndex) {
     this.connection = connection;
     this.progress = progress;
-    this.coverage = coverage;
+    this.versionIndex = versionIndex;
+    hiddenKeys = new HiddenKeys(connection.bucket());
+    verifiedVersion = progress.newestVersion();
     path.add(start);
     requiredJournalOffset = progress.journalOffset();
   }
@@ -98,6 +111,7 @@ public final class MarkerBuilder implements AutoCloseable {
     activeLister.checkBucket();
     includeJournal(connection.journal().readEndOffset(progress));
     includeEvents(activeLister);
+    verifyHistory();
   }
 
   /** Adds {@code required} (rule 26), and returns those that do not exist (rule 28). */
@@ -125,15 +139,17 @@ public final class MarkerBuilder implements AutoCloseable {
         missing.add(dependency);
       }
     }
-    includeJournal(journalOffset);
-    MarkerDraft draft = createDraft();
+    MarkerDraft draft = draftJournal(journalOffset);
     for (ItemDependency item : items) {
       VersionReference.parseItemId(item.itemId())
           .ifPresent(reference -> draft.requireVersion(reference, false));
     }
     draft.resolveVersions(connection.bucket(), connection.journal(), requiredJournalOffset);
     items.stream().filter(item -> !draft.includesItem(item)).forEach(missing::add);
-    commitDraft(draft, progress.journalOffset(), progress.listing());
+    commitDraft(draft, requiredJournalOffset, null);
+    if (!Objects.equals(verifiedVersion, progress.newestVersion())) {
+      verifyHistory();
+    }
     return missing;
   }
 
@@ -155,6 +171,7 @@ public final class MarkerBuilder implements AutoCloseable {
         LockSupport.parkNanos(EVENT_POLL_INTERVAL.toNanos());
       }
     }
+    verifyHistory();
     return includedPassNumber >= requestedPassNumber;
   }
 
@@ -163,27 +180,70 @@ public final class MarkerBuilder implements AutoCloseable {
     if (lister != null) {
       lister.close();
     }
+    if (prefetcher != null) {
+      prefetcher.close();
+    }
+  }
+
+  /**
+   * Detects a server that has returned with an old disk (rule 12). It follows the reading of new
+   * versions, because one from after the loss would otherwise replace {@link #verifiedVersion}.
+   */
+  private void verifyHistory() throws IOException {
+    FutureTask<Boolean> check = verification == null ? createVerification() : verification;
+    verification = null;
+    check.run();
+    var _ = Futures.awaitResult(check);
+    verifiedVersion = progress.newestVersion();
+  }
+
+  private FutureTask<Boolean> createVerification() {
+    ObjectVersion version = verifiedVersion;
+    return new FutureTask<>(
+        () -> {
+          if (version != null) {
+            connection.bucket().verifyVersion(version);
+          }
+          return true;
+        });
   }
 
   private BucketLister startLister(long epoch) {
     if (lister == null) {
-      lister = new BucketLister(connection, coverage, getTip(), progress.listing(), epoch);
+      lister = new BucketLister(connection, versionIndex, getTip(), progress.listing(), epoch);
     }
     lister.recordEndedEpoch(epoch);
     return lister;
   }
 
   private void includeJournal(long endOffset) throws IOException {
+    MarkerDraft draft = draftJournal(endOffset);
+    draft.resolveVersions(connection.bucket(), connection.journal(), requiredJournalOffset);
+    commitDraft(draft, requiredJournalOffset, null);
+  }
+
+  /**
+   * Includes the journal up to {@code endOffset}, except for its last batch. That is in the result,
+   * to which the caller can add versions, because each commit waits for Kafka's replicas. Each call
+   * that can add versions starts with this.
+   */
+  private MarkerDraft draftJournal(long endOffset) throws IOException {
+    verification = null;
     requiredJournalOffset = Math.max(requiredJournalOffset, endOffset);
+    MarkerDraft draft = createDraft();
     while (progress.journalOffset() < requiredJournalOffset) {
-      MarkerDraft draft = createDraft();
       long offset =
           connection
               .journal()
               .readEntries(progress.journalOffset(), requiredJournalOffset, draft::addJournalEntry);
+      if (offset == requiredJournalOffset) {
+        break;
+      }
       draft.resolveVersions(connection.bucket(), connection.journal(), requiredJournalOffset);
-      commitDraft(draft, offset, progress.listing());
+      commitDraft(draft, offset, null);
+      draft = createDraft();
     }
+    return draft;
   }
 
   /** Returns whether there was any event. */
@@ -201,11 +261,11 @@ public final class MarkerBuilder implements AutoCloseable {
       }
     }
     draft.resolveVersions(connection.bucket(), connection.journal(), requiredJournalOffset);
-    commitDraft(
-        draft, progress.journalOffset(), pass == null ? progress.listing() : pass.listing());
+    commitDraft(draft, progress.journalOffset(), pass);
     pendingEvents.clear();
     if (pass != null) {
-      coverage.index().advanceListedSecond(pass.listing().listedSecond());
+      versionIndex.advanceListedSecond(pass.listing().listedSecond());
+      hiddenKeys.clearCache();
       includedPassNumber = pass.passNumber();
       activeLister.confirmPass();
     }
@@ -213,19 +273,40 @@ public final class MarkerBuilder implements AutoCloseable {
   }
 
   private MarkerDraft createDraft() {
-    return new MarkerDraft(connection.names(), coverage);
+    return new MarkerDraft(connection.names(), versionIndex, hiddenKeys, startPrefetcher());
+  }
+
+  private VersionPrefetcher startPrefetcher() {
+    if (prefetcher == null) {
+      prefetcher = new VersionPrefetcher(connection, versionIndex);
+    }
+    return prefetcher;
   }
 
   /** Appends the draft's nodes. The tip and the index change only after all are acknowledged. */
-  private void commitDraft(MarkerDraft draft, long journalOffset, Listing listing)
+  private void commitDraft(MarkerDraft draft, long journalOffset, @Nullable PassCompleted pass)
       throws IOException {
     long maxSecond =
         draft.getEntries().stream()
             .mapToLong(entry -> entry.version().modifiedSecond())
             .reduce(progress.maxSecond(), Math::max);
+    ObjectVersion newestVersion = pass == null ? null : pass.newestVersion();
+    if (progress.newestVersion() != null) {
+      newestVersion = ObjectVersion.selectNewer(newestVersion, progress.newestVersion());
+    }
+    for (Entry entry : draft.getEntries()) {
+      if (!entry.isSuperseded()) {
+        newestVersion = ObjectVersion.selectNewer(newestVersion, entry.version());
+      }
+    }
     Progress next =
         new Progress(
-            progress.generation(), progress.journalId(), journalOffset, maxSecond, listing);
+            progress.generation(),
+            progress.journalId(),
+            journalOffset,
+            maxSecond,
+            pass == null ? progress.listing() : pass.listing(),
+            newestVersion);
     if (draft.getEntries().isEmpty() && next.equals(progress)) {
       return;
     }
@@ -234,6 +315,8 @@ public final class MarkerBuilder implements AutoCloseable {
             .gather(Gatherers.windowFixed(MarkerNode.MAX_ENTRY_COUNT))
             .toList();
     List<DependencyToken> tokens = splitDependencies(draft.listDependencies(journalOffset));
+    verification = createVerification();
+    Thread.startVirtualThread(verification);
     Link link = getTip();
     for (int index = 0; index < Math.max(entryChunks.size(), tokens.size()); index++) {
       link =
@@ -247,7 +330,10 @@ public final class MarkerBuilder implements AutoCloseable {
                       index < tokens.size() ? tokens.get(index) : DependencyToken.EMPTY,
                       index == 0 ? draft.getUntrackedCount() : 0));
     }
-    draft.getEntries().forEach(entry -> coverage.index().addVersion(entry.version()));
+    for (Entry entry : draft.getEntries()) {
+      versionIndex.addVersion(entry.version());
+      startPrefetcher().discardKey(entry.version().key());
+    }
     progress = next;
     path.add(link);
   }

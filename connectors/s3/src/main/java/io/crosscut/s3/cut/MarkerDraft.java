@@ -33,16 +33,28 @@ final class MarkerDraft {
   private record VersionName(String key, String versionId) {}
 
   private final BucketNames names;
-  private final Coverage coverage;
+  private final VersionIndex versionIndex;
+  private final HiddenKeys hiddenKeys;
+  private final VersionPrefetcher prefetcher;
   private final Map<String, Request> requests = new TreeMap<>();
   private final Set<VersionName> foundVersions = new HashSet<>();
+
+  /** The keys of required versions that are in the cut if a listing has shown them. */
+  private final Set<String> listedKeys = new HashSet<>();
+
   private final List<Entry> entries = new ArrayList<>();
   private final DependencyAccumulator dependencies = new DependencyAccumulator();
   private int untrackedCount;
 
-  MarkerDraft(BucketNames names, Coverage coverage) {
+  MarkerDraft(
+      BucketNames names,
+      VersionIndex versionIndex,
+      HiddenKeys hiddenKeys,
+      VersionPrefetcher prefetcher) {
+    this.prefetcher = prefetcher;
     this.names = names;
-    this.coverage = coverage;
+    this.versionIndex = versionIndex;
+    this.hiddenKeys = hiddenKeys;
   }
 
   /** A journaled version that the bucket lacks stays a dependency, so that the cut is flagged. */
@@ -63,8 +75,11 @@ final class MarkerDraft {
   }
 
   void requireVersion(VersionReference reference, boolean isJournaled) {
-    if (coverage.includesReference(reference)
-        || reference.key().getBytes(UTF_8).length > MAX_KEY_BYTES) {
+    if (isCached(reference) || reference.key().getBytes(UTF_8).length > MAX_KEY_BYTES) {
+      return;
+    }
+    if (precedesListing(reference)) {
+      listedKeys.add(reference.key());
       return;
     }
     Request request = requests.computeIfAbsent(reference.key(), Request::new);
@@ -80,11 +95,13 @@ final class MarkerDraft {
    * @param journalOffset the marker will include the journal up to here
    */
   void resolveVersions(Bucket bucket, Journal journal, long journalOffset) throws IOException {
+    removeHiddenKeys();
     Map<ObjectVersion, DependencyToken> metadataTokens = new HashMap<>();
     List<Request> requestList = List.copyOf(requests.values());
     List<Resolution> resolutions =
         ParallelCalls.mapInParallel(
-            requestList, request -> KeyResolver.resolveKey(bucket, coverage, request));
+            requestList,
+            request -> KeyResolver.resolveKey(bucket, prefetcher, versionIndex, request));
     for (int index = 0; index < requestList.size(); index++) {
       Request request = requestList.get(index);
       Resolution resolution = resolutions.get(index);
@@ -105,7 +122,8 @@ final class MarkerDraft {
         .filter(
             reference ->
                 foundVersions.contains(new VersionName(reference.key(), reference.versionId()))
-                    || coverage.includesReference(reference))
+                    || isCached(reference)
+                    || (precedesListing(reference) && listedKeys.contains(reference.key())))
         .isPresent();
   }
 
@@ -130,6 +148,27 @@ final class MarkerDraft {
                       item.streamId() != names.objectStreamId() || !includesItem(item);
                 })
         .toList();
+  }
+
+  private boolean isCached(VersionReference reference) {
+    return reference.isDirectoryPlaceholder()
+        || versionIndex.containsVersion(reference.key(), reference.versionId());
+  }
+
+  /** A client that states a false time only harms its own write. */
+  private boolean precedesListing(VersionReference reference) {
+    return reference.modifiedSecond() > 0 && versionIndex.isListed(reference.modifiedSecond());
+  }
+
+  /** No listing has added a hidden key to the cut, so a dependency on it is missing. */
+  private void removeHiddenKeys() throws IOException {
+    List<String> keys = List.copyOf(listedKeys);
+    List<Boolean> hiddenFlags = ParallelCalls.mapInParallel(keys, hiddenKeys::isHidden);
+    for (int index = 0; index < keys.size(); index++) {
+      if (hiddenFlags.get(index)) {
+        listedKeys.remove(keys.get(index));
+      }
+    }
   }
 
   /**

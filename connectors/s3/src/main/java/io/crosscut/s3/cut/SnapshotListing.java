@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the state of a busy bucket at {@code endSecond}: the newest older version of each key.
- * Markers are placed meanwhile, and ask it which versions they need not add. Thread-safe.
+ * Thread-safe.
  */
 public final class SnapshotListing {
   private final VersionListing listing;
@@ -47,19 +47,5 @@ public final class SnapshotListing {
       }
     }
     return objects;
-  }
-
-  /**
-   * Returns whether a later page will show {@code version}, which exists. The lock makes this wait
-   * for a page that was requested before the version existed.
-   */
-  boolean willInclude(ObjectVersion version) {
-    if (version.modifiedSecond() >= endSecond) {
-      return false;
-    }
-    synchronized (this) {
-      return !listing.isFinished()
-          && (lastListedKey == null || ObjectVersion.compareKeys(version.key(), lastListedKey) > 0);
-    }
   }
 }

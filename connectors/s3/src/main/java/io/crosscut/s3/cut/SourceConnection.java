@@ -2,6 +2,7 @@ package io.crosscut.s3.cut;
 
 import io.crosscut.s3.S3Config;
 import io.crosscut.s3.bucket.Bucket;
+import io.crosscut.s3.bucket.ValueCache;
 import io.crosscut.s3.log.Journal;
 import io.crosscut.s3.log.KafkaConnection;
 import io.crosscut.s3.log.MarkerLog;
@@ -14,6 +15,7 @@ public record SourceConnection(
     S3Config config,
     BucketNames names,
     Bucket bucket,
+    ValueCache values,
     KafkaConnection kafka,
     Journal journal,
     MarkerLog markers)
@@ -28,6 +30,7 @@ public record SourceConnection(
           config,
           names,
           bucket,
+          new ValueCache(),
           kafka,
           new Journal(kafka, names.getJournalTopic()),
           new MarkerLog(kafka, names.getMarkerTopic()));

@@ -50,6 +50,10 @@ public final class VersionIndex {
     return secondsByFingerprint.containsKey(ObjectVersion.computeFingerprint(key, versionId));
   }
 
+  boolean containsVersion(ObjectVersion version) {
+    return containsVersion(version.key(), version.versionId());
+  }
+
   synchronized boolean isListed(long modifiedSecond) {
     return modifiedSecond < listedSecond;
   }

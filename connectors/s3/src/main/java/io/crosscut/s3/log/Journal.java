@@ -20,6 +20,8 @@ public final class Journal {
   private final KafkaConnection kafka;
   private final String topic;
   private final TopicReader reader;
+  private long lastEndOffset = -1;
+  private long endReadAtNanos;
   private long journalId;
   private long idCheckNanos = System.nanoTime() - ID_CHECK_INTERVAL_NANOS;
 
@@ -37,7 +39,17 @@ public final class Journal {
   }
 
   public long readEndOffset() throws IOException {
-    return reader.readEndOffset();
+    long startNanos = System.nanoTime();
+    lastEndOffset = reader.readEndOffset();
+    endReadAtNanos = startNanos;
+    return lastEndOffset;
+  }
+
+  /** Repeats the result of {@link #readEndOffset} if that is less than {@code maxAge} old. */
+  public long readRecentEndOffset(Duration maxAge) throws IOException {
+    return lastEndOffset >= 0 && System.nanoTime() - endReadAtNanos < maxAge.toNanos()
+        ? lastEndOffset
+        : readEndOffset();
   }
 
   /** Throws {@link SourceTrimmedException} unless the journal continues {@code progress}. */
@@ -47,11 +59,17 @@ public final class Journal {
         && readJournalId() != progress.journalId()) {
       throw new SourceTrimmedException("topic '" + topic + "' was deleted and created again");
     }
-    long endOffset = reader.readEndOffset();
+    long endOffset = readEndOffset();
     if (endOffset < progress.journalOffset()) {
       throw reader.describeLoss(endOffset);
     }
     return endOffset;
+  }
+
+  /** Passes entries to {@code listener} as they are published; see {@link TopicFollower}. */
+  public TopicFollower followEntries(Consumer<JournalEntry> listener) {
+    return new TopicFollower(
+        kafka, topic, value -> JournalEntry.decodeEntry(value).ifPresent(listener));
   }
 
   /** Passes the next entries to {@code consumer}, and returns the offset after them. */

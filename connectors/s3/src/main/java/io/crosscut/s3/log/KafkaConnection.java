@@ -30,14 +30,20 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** The clients of the Kafka cluster that has a bucket's two topics. */
 public final class KafkaConnection implements Closeable {
+  private static final int REQUESTS_PER_CALL = 5;
+  private static final long MIN_REQUEST_TIMEOUT_MS = 1000;
+
   private final Properties sharedProperties = new Properties();
   private final Duration timeout;
+  private final Duration requestTimeout;
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
   private final Admin admin;
   private final Producer<byte[], byte[]> producer;
 
   public KafkaConnection(S3Config config) throws IOException {
     timeout = config.getRequestTimeout();
+    requestTimeout =
+        Duration.ofMillis(Math.max(MIN_REQUEST_TIMEOUT_MS, timeout.toMillis() / REQUESTS_PER_CALL));
     if (config.journalPropertiesFile() != null) {
       sharedProperties.load(
           new StringReader(Files.readString(config.journalPropertiesFile()).replace("\uFEFF", "")));
@@ -46,7 +52,14 @@ public final class KafkaConnection implements Closeable {
         "bootstrap.servers",
         config.journalServers().stream().map(Address::toString).collect(Collectors.joining(",")));
     sharedProperties.put("enable.metrics.push", "false");
-    sharedProperties.put("request.timeout.ms", Long.toString(timeout.toMillis()));
+    // The defaults grow to 1 s, which would be added to a broker's failover.
+    sharedProperties.put("retry.backoff.ms", "20");
+    sharedProperties.put("retry.backoff.max.ms", "50");
+    sharedProperties.put("reconnect.backoff.max.ms", "100");
+    // A silent broker closes no connection. A request to it is repeated within the call's timeout,
+    // and a client that waits for a connection to it learns of the new leader only periodically.
+    sharedProperties.put("request.timeout.ms", Long.toString(requestTimeout.toMillis()));
+    sharedProperties.put("metadata.max.age.ms", "250");
     try {
       Admin newAdmin =
           Admin.create(createProperties("default.api.timeout.ms=" + timeout.toMillis()));
@@ -73,27 +86,29 @@ public final class KafkaConnection implements Closeable {
 
   /** Returns a reader of partition 0 of {@code topic}, which is closed with this connection. */
   public TopicReader openReader(String topic) throws IOException {
+    // A reader polls only for records that exist. A waiting fetch would delay the next request on
+    // its connection.
+    KafkaConsumer<byte[], byte[]> consumer =
+        createConsumer("auto.offset.reset=none", "fetch.max.wait.ms=0");
+    TopicReader reader = new TopicReader(consumer, topic, timeout, requestTimeout);
+    closeActions.push(
+        () -> {
+          synchronized (reader) {
+            consumer.close(CloseOptions.timeout(Duration.ZERO));
+          }
+        });
+    return reader;
+  }
+
+  /** Returns a consumer that the caller must close. Any thread may call this. */
+  KafkaConsumer<byte[], byte[]> createConsumer(String... assignments) throws IOException {
+    Properties properties = createProperties(assignments);
+    properties.put("enable.auto.commit", "false");
+    properties.put("allow.auto.create.topics", "false");
+    properties.put("default.api.timeout.ms", Long.toString(timeout.toMillis()));
     try {
-      KafkaConsumer<byte[], byte[]> consumer =
-          new KafkaConsumer<>(
-              createProperties(
-                  "auto.offset.reset=none",
-                  "enable.auto.commit=false",
-                  "allow.auto.create.topics=false",
-                  // A reader polls only for records that exist. A waiting fetch would delay the
-                  // next request on its connection.
-                  "fetch.max.wait.ms=0",
-                  "default.api.timeout.ms=" + timeout.toMillis()),
-              new ByteArrayDeserializer(),
-              new ByteArrayDeserializer());
-      TopicReader reader = new TopicReader(consumer, topic, timeout);
-      closeActions.push(
-          () -> {
-            synchronized (reader) {
-              consumer.close(CloseOptions.timeout(Duration.ZERO));
-            }
-          });
-      return reader;
+      return new KafkaConsumer<>(
+          properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     } catch (KafkaException e) {
       throw describeInvalidSettings(e);
     }

@@ -57,9 +57,16 @@ public record MarkerNode(
    * @param journalId a hash of the journal's topic id
    * @param journalOffset the cut has all journal entries below it
    * @param maxSecond no version in the cut is newer
+   * @param newestVersion the last that the server wrote of those in the cut, and so the first that
+   *     an old disk lacks; null while none is known
    */
   public record Progress(
-      long generation, long journalId, long journalOffset, long maxSecond, Listing listing) {}
+      long generation,
+      long journalId,
+      long journalOffset,
+      long maxSecond,
+      Listing listing,
+      @Nullable ObjectVersion newestVersion) {}
 
   byte[] encodeNode() {
     ByteWriter output = new ByteWriter().writeByte(FORMAT_VERSION);
@@ -73,8 +80,11 @@ public record MarkerNode(
         .writeLong(progress.listing().listedSecond())
         .writeLong(progress.listing().digest())
         .writeLong(progress.listing().allItemsEpoch())
-        .writeSized(ByteBuffer.wrap(dependencies.encodeBytes()))
-        .writeVarLong(untrackedCount);
+        .writeByte(progress.newestVersion() == null ? 0 : 1);
+    if (progress.newestVersion() != null) {
+      encodeVersion(progress.newestVersion(), output);
+    }
+    output.writeSized(ByteBuffer.wrap(dependencies.encodeBytes())).writeVarLong(untrackedCount);
     for (Entry entry : entries) {
       output.writeByte(entry.isSuperseded() ? 1 : 0);
       encodeVersion(entry.version(), output);
@@ -82,7 +92,7 @@ public record MarkerNode(
     return Arrays.copyOf(output.getArray(), output.getSize());
   }
 
-  static MarkerNode decodeNode(byte[] bytes) throws CorruptDataException {
+  public static MarkerNode decodeNode(byte[] bytes) throws CorruptDataException {
     ByteReader input = new ByteReader(bytes, 0, bytes.length);
     if (input.readByte() != FORMAT_VERSION) {
       throw new CorruptDataException("a later release has written the marker topic");
@@ -94,7 +104,8 @@ public record MarkerNode(
             input.readLong(),
             input.readLong(),
             input.readLong(),
-            new Listing(input.readLong(), input.readLong(), input.readLong()));
+            new Listing(input.readLong(), input.readLong(), input.readLong()),
+            input.readByte() == 0 ? null : decodeVersion(input));
     DependencyToken dependencies = DependencyToken.decodeBytes(input.readBytes(input.readVarInt()));
     int untrackedCount = input.readVarInt();
     List<Entry> entries = new ArrayList<>();

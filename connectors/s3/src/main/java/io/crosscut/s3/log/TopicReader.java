@@ -10,6 +10,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads ranges of partition 0 of a topic. Thread-safe. */
 public final class TopicReader {
@@ -21,14 +22,20 @@ public final class TopicReader {
 
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
 
+  /** A repeated call waits for the elapsed time divided by this. */
+  private static final int REPEATED_CALL_DIVISOR = 5;
+
   private final Consumer<byte[], byte[]> consumer;
   private final TopicPartition partition;
   private final Duration timeout;
+  private final Duration requestTimeout;
 
   /** The consumer's position, or -1. A seek would discard the records that it has buffered. */
   private long nextOffset = -1;
 
-  TopicReader(Consumer<byte[], byte[]> consumer, String topic, Duration timeout) {
+  TopicReader(
+      Consumer<byte[], byte[]> consumer, String topic, Duration timeout, Duration requestTimeout) {
+    this.requestTimeout = requestTimeout;
     this.consumer = consumer;
     this.timeout = timeout;
     partition = new TopicPartition(topic, 0);
@@ -37,10 +44,23 @@ public final class TopicReader {
 
   /** Returns the high watermark, which is above every record acknowledged with acks=all. */
   public synchronized long readEndOffset() throws IOException {
-    try {
-      return Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
-    } catch (KafkaException | IllegalStateException e) {
-      throw describeFailure(e);
+    long startNanos = System.nanoTime();
+    // A call waits for the leader that was known at its start, although the consumer soon learns of
+    // a silent one's successor. So the calls after the first are short.
+    Duration callTimeout = requestTimeout;
+    while (true) {
+      try {
+        return Objects.requireNonNull(
+            consumer.endOffsets(List.of(partition), callTimeout).get(partition));
+      } catch (TimeoutException e) {
+        Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+        if (elapsed.compareTo(timeout) >= 0) {
+          throw describeFailure(e);
+        }
+        callTimeout = elapsed.dividedBy(REPEATED_CALL_DIVISOR);
+      } catch (KafkaException | IllegalStateException e) {
+        throw describeFailure(e);
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.s3.bucket.Bucket;
 import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.bucket.Retries;
+import io.crosscut.s3.bucket.ValueCache;
 import io.crosscut.s3.cut.SnapshotListing;
 import io.crosscut.s3.log.MarkerNode;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class BucketSnapshot implements SourceSnapshot {
       throws IOException {
     this.listing = listing;
     this.marker = marker;
-    fetcher = new RecordFetcher(bucket, Retries.RESTART_DURATION);
+    fetcher = new RecordFetcher(bucket, new ValueCache(), Retries.RESTART_DURATION);
     blobIdPrefix = ~generation;
     blobFile =
         FileChannel.open(Files.createTempFile("crosscut-s3", null), READ, WRITE, DELETE_ON_CLOSE);

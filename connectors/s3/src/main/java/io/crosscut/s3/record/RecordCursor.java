@@ -31,7 +31,7 @@ public final class RecordCursor implements SourceCursor {
 
   public RecordCursor(SourceConnection connection, Link start) {
     markers = connection.markers();
-    fetcher = new RecordFetcher(connection.bucket(), Duration.ZERO);
+    fetcher = new RecordFetcher(connection.bucket(), connection.values(), Duration.ZERO);
     plannedNode = start;
   }
 

@@ -10,6 +10,7 @@ import io.crosscut.platform.codec.Hashes;
 import io.crosscut.s3.bucket.Bucket;
 import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.bucket.Retries;
+import io.crosscut.s3.bucket.ValueCache;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -20,7 +21,9 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -32,23 +35,24 @@ import java.util.concurrent.TimeoutException;
  * mutation, whose key is the object's, and whose value is its header followed by its content.
  */
 final class RecordFetcher {
-  /** A larger object becomes a blob. This is part of what determines a marker's records. */
-  private static final int MAX_INLINE_BYTES = 1 << 20;
-
   private static final int MAX_PENDING_COUNT = 16;
-  private static final Duration MAX_WAIT = Duration.ofMillis(100);
+
+  /** The rounds of a closure run on the waiting thread. */
+  private static final Duration MAX_WAIT = Duration.ofMillis(10);
 
   private final Bucket bucket;
+  private final ValueCache values;
   private final Duration retryDuration;
   private final Deque<Future<ByteWriter>> pendingRecords = new ArrayDeque<>();
 
-  RecordFetcher(Bucket bucket, Duration retryDuration) {
+  RecordFetcher(Bucket bucket, ValueCache values, Duration retryDuration) {
+    this.values = values;
     this.bucket = bucket;
     this.retryDuration = retryDuration;
   }
 
   static boolean isBlob(ObjectVersion version) {
-    return version.size() > MAX_INLINE_BYTES;
+    return version.size() > Bucket.MAX_INLINE_BYTES;
   }
 
   boolean hasCapacity() {
@@ -61,6 +65,11 @@ final class RecordFetcher {
 
   /** Uses {@code blobId} only if {@link #isBlob}. */
   void startFetch(ObjectVersion version, UUID blobId) {
+    Optional<byte[]> value = values.takeValue(version);
+    if (value.isPresent()) {
+      pendingRecords.add(CompletableFuture.completedFuture(encodePut(version, value.get())));
+      return;
+    }
     FutureTask<ByteWriter> task =
         new FutureTask<>(() -> Retries.retryFor(retryDuration, () -> fetchRecord(version, blobId)));
     Thread.ofVirtual().name("s3-fetch").start(task);
@@ -91,30 +100,23 @@ final class RecordFetcher {
   }
 
   private ByteWriter fetchRecord(ObjectVersion version, UUID blobId) throws IOException {
+    if (!version.isDeleteMarker() && !isBlob(version)) {
+      return encodePut(version, bucket.readValue(version));
+    }
     ByteWriter record = new ByteWriter();
-    MutationWriter mutation = new MutationWriter(record);
     ByteBuffer key = UTF_8.encode(version.key());
     if (version.isDeleteMarker()) {
-      mutation.delete(key);
-    } else if (isBlob(version)) {
-      mutation.putBlob(key, hashBlob(version, blobId));
+      new MutationWriter(record).delete(key);
     } else {
-      mutation.put(key, readValue(version));
+      new MutationWriter(record).putBlob(key, hashBlob(version, blobId));
     }
     return record;
   }
 
-  private ByteBuffer readValue(ObjectVersion version) throws IOException {
-    return bucket.readObject(
-        version,
-        0,
-        version.size(),
-        (header, content) -> {
-          byte[] prefix = header.encodeHeader();
-          byte[] bytes = content.readNBytes((int) version.size());
-          requireSize(version, bytes.length);
-          return ByteBuffer.allocate(prefix.length + bytes.length).put(prefix).put(bytes).flip();
-        });
+  private static ByteWriter encodePut(ObjectVersion version, byte[] value) {
+    ByteWriter record = new ByteWriter();
+    new MutationWriter(record).put(UTF_8.encode(version.key()), ByteBuffer.wrap(value));
+    return record;
   }
 
   private BlobReference hashBlob(ObjectVersion version, UUID blobId) throws IOException {

@@ -17,6 +17,8 @@ import java.util.UUID;
  * @param requestsProofs the client reads {@link ProofFrame}s and {@link StreamChecksum}s
  * @param marksUntrackedWrites the client's {@link DependencyFrame}s name each dependency, or say
  *     that one is missing. Otherwise every write of the connection is untracked (rule 22)
+ * @param connectionId the {@code connectionId} of this connection's proofs, or 0 if the MAC is not
+ *     to cover it
  */
 public record Handshake(
     UUID clusterId,
@@ -25,34 +27,40 @@ public record Handshake(
     long lastSentSequence,
     long sentAfterPosition,
     boolean requestsProofs,
-    boolean marksUntrackedWrites) {
+    boolean marksUntrackedWrites,
+    long connectionId) {
   private static final int MAGIC_AND_VERSION = 0x58534901;
 
   /** Release 2.0.0 sends 1, and its clients accept any value but 0. Earlier servers send none. */
   private static final int SERVER_VERSION = 2;
 
-  /** Creates a handshake that marks untracked writes if it {@code requestsProofs}. */
+  /**
+   * Creates a handshake that requests proofs and marks untracked writes, unless {@code
+   * connectionId} is 0.
+   */
   public Handshake(
       UUID clusterId,
       int timeline,
       long sessionId,
       long lastSentSequence,
       long sentAfterPosition,
-      boolean requestsProofs) {
+      long connectionId) {
     this(
         clusterId,
         timeline,
         sessionId,
         lastSentSequence,
         sentAfterPosition,
-        requestsProofs,
-        requestsProofs);
+        connectionId != 0,
+        connectionId != 0,
+        connectionId);
   }
 
   /** Creates a handshake after which the server sends only replies. */
   public Handshake(
       UUID clusterId, int timeline, long sessionId, long lastSentSequence, long sentAfterPosition) {
-    this(clusterId, timeline, sessionId, lastSentSequence, sentAfterPosition, false);
+    this(
+        clusterId, timeline, sessionId, lastSentSequence, sentAfterPosition, /* connectionId= */ 0);
   }
 
   /** Creates the handshake of a session's first connection. */
@@ -70,6 +78,7 @@ public record Handshake(
         .writeLong(sentAfterPosition)
         .writeBoolean(requestsProofs)
         .writeBoolean(marksUntrackedWrites)
+        .writeLong(connectionId)
         .toFrame();
   }
 
@@ -122,6 +131,7 @@ public record Handshake(
         lastSentSequence,
         sentAfterPosition,
         frame.readBoolean(),
-        frame.hasRemaining() && frame.readBoolean());
+        frame.hasRemaining() && frame.readBoolean(),
+        frame.hasRemaining() ? frame.readLong() : 0);
   }
 }

@@ -1,6 +1,7 @@
 package io.crosscut.standinclient.wire;
 
 import io.crosscut.client.WriteProof;
+import java.util.List;
 
 /**
  * The end of a server's log, which covers the data of every reply until the next such frame. It has
@@ -10,8 +11,8 @@ public final class ProofFrame {
   public static final long SEQUENCE = -1;
 
   /**
-   * {@link Operation#OPEN_STREAM} of this stream checks proofs. The arguments are a list of proofs,
-   * and the reply has for each whether the log contains it.
+   * {@link Operation#OPEN_STREAM} of this stream checks proofs. The arguments are from {@link
+   * #writeCheckedProofs}, and the reply has for each proof whether the log contains it.
    */
   public static final String CHECK_STREAM = "";
 
@@ -31,6 +32,19 @@ public final class ProofFrame {
         .writeLong(proof.epoch())
         .writeLong(proof.savedEpoch())
         .writeLong(proof.mac());
+  }
+
+  public static void writeCheckedProofs(FrameWriter frame, List<WriteProof> proofs) {
+    frame.writeList(proofs, proof -> writeProof(frame, proof));
+    proofs.forEach(proof -> frame.writeLong(proof.connectionId()));
+  }
+
+  /** Release 2.0.0 omits the connection ids, which follow the list. */
+  public static List<WriteProof> readCheckedProofs(FrameReader frame) {
+    List<WriteProof> proofs = frame.readList(() -> readProof(frame, 0));
+    return frame.hasRemaining()
+        ? proofs.stream().map(proof -> proof.withConnection(frame.readLong(), proof.mac())).toList()
+        : proofs;
   }
 
   public static WriteProof readProof(FrameReader frame, long connectionId) {

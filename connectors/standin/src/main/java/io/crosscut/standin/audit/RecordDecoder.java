@@ -25,11 +25,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the mutations of one stand-in log record into the operations that clients know. */
-final class RecordDecoder implements MutationVisitor {
+public final class RecordDecoder implements MutationVisitor {
   @FunctionalInterface
   interface BlobExporter {
     /** Returns the relative path of a copy of {@code blob}; null if the blob is unreadable. */
@@ -39,15 +41,16 @@ final class RecordDecoder implements MutationVisitor {
   /** The result of a database record that decides to commit. Every other has 0. */
   private static final long COMMIT_DECISION_RESULT = 1;
 
-  private final LogRecord record;
+  private static final Set<Operation> CLIENT_OPERATIONS =
+      Set.of(Operation.PUT, Operation.DELETE, Operation.PUBLISH, Operation.COMMIT_OFFSET);
+
   private final String stream;
   private final @Nullable BlobExporter exporter;
   private final List<Change> changes = new ArrayList<>();
   private @Nullable Transaction transaction;
   private int shardCount = 1;
 
-  private RecordDecoder(LogRecord record, String stream, @Nullable BlobExporter exporter) {
-    this.record = record;
+  private RecordDecoder(String stream, @Nullable BlobExporter exporter) {
     this.stream = stream;
     this.exporter = exporter;
   }
@@ -62,9 +65,8 @@ final class RecordDecoder implements MutationVisitor {
               + "' has more streams than its [[standin]] table; use the configuration that it last"
               + " ran with");
     }
-    RecordDecoder decoder =
-        new RecordDecoder(record, source.streams().get(record.streamIndex()), exporter);
-    decoder.collectChanges();
+    RecordDecoder decoder = new RecordDecoder(source.streams().get(record.streamIndex()), exporter);
+    decoder.collectChanges(record);
     HybridTimestamp timestamp = record.timestamp();
     Origin origin =
         new Origin(
@@ -80,7 +82,40 @@ final class RecordDecoder implements MutationVisitor {
         .toList();
   }
 
-  private void collectChanges() throws IOException {
+  /** See {@link io.crosscut.connector.audit.WriteDecoding#decodeWrites}. */
+  public static List<Change> decodeWrites(String stream, byte[] bytes, int offset, int length)
+      throws IOException {
+    RecordDecoder decoder = new RecordDecoder(stream, /* exporter= */ null);
+    MutationReader.visitMutations(bytes, offset, length, decoder);
+    return decoder.changes.stream()
+        .filter(change -> CLIENT_OPERATIONS.contains(change.operation()))
+        .toList();
+  }
+
+  /** See {@link io.crosscut.connector.audit.WriteDecoding#decodePrepares}. */
+  public static Map<String, List<Change>> decodePrepares(
+      String stream, byte[] bytes, int offset, int length) throws IOException {
+    RecordDecoder decoder = new RecordDecoder(stream, /* exporter= */ null);
+    MutationReader.visitMutations(bytes, offset, length, decoder);
+    Transaction decoded = decoder.transaction;
+    return decoded == null
+        ? Map.of()
+        : Map.of(
+            decoded.id(),
+            decoder.changes.stream()
+                .filter(change -> change.operation() == Operation.PREPARE)
+                .toList());
+  }
+
+  /** Returns the transaction that a saved record decides to commit on further shards. */
+  static Optional<Transaction> findDecision(String stream, byte[] bytes, int offset, int length)
+      throws IOException {
+    RecordDecoder decoder = new RecordDecoder(stream, /* exporter= */ null);
+    MutationReader.visitMutations(bytes, offset, length, decoder);
+    return Optional.ofNullable(decoder.shardCount > 1 ? decoder.transaction : null);
+  }
+
+  private void collectChanges(LogRecord record) throws IOException {
     MutationReader.visitMutations(record.bytes(), record.offset(), record.length(), this);
     if (transaction != null && record.result() == COMMIT_DECISION_RESULT) {
       transaction = new Transaction(transaction.id(), null, shardCount);

@@ -97,17 +97,42 @@ public final class StandinWriteReader implements StrandedWriteReader {
   }
 
   @Override
+  public void indexDroppedRecords(SourceTopology source, DroppedRecords records)
+      throws IOException {
+    if (TransactionIndex.hasTransactions(source)
+        && !records.scanRecords(
+            source.name(),
+            (streamIndex, bytes, offset, length) -> {
+              Optional<StrandedWrite.Transaction> decided =
+                  RecordDecoder.findDecision(
+                      source.streams().get(streamIndex), bytes, offset, length);
+              if (decided.isPresent()) {
+                transactions.addDroppedDecision(decided.get());
+              }
+            })) {
+      transactions.markDroppedDecisionsIncomplete();
+    }
+  }
+
+  @Override
   public Optional<StrandedWrite> classifyWrite(StrandedWrite write) throws IOException {
     return transactions.classifyWrite(write);
   }
 
   @Override
   public List<String> listProblems() {
-    long partialCount = transactions.getPartialCount();
-    return partialCount == 0
-        ? List.of()
-        : List.of(
-            partialCount + " committed transactions have rows on more shards than are listed");
+    List<String> problems = new ArrayList<>();
+    if (transactions.getPartialCount() > 0) {
+      problems.add(
+          transactions.getPartialCount()
+              + " committed transactions have rows on more shards than are listed");
+    }
+    if (transactions.hasUnknownDecision()) {
+      problems.add(
+          "the cuts that the rewind has dropped have expired, so it is unknown whether the promoted"
+              + " cut has the decisions of some transactions");
+    }
+    return problems;
   }
 
   @Override

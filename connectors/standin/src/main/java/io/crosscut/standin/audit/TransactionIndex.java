@@ -33,7 +33,8 @@ import org.rocksdb.WriteOptions;
 /**
  * Derives each transaction's outcome in production and in the promotion from its stranded records.
  * The final cut is causally closed, so it has the decision exactly if only later steps are
- * stranded. The index is on disk, because the number of transactions is not limited.
+ * stranded. The promoted cut has it too, unless a rewind has dropped it. The index is on disk,
+ * because the number of transactions is not limited.
  */
 final class TransactionIndex implements Closeable {
   /**
@@ -43,13 +44,15 @@ final class TransactionIndex implements Closeable {
    * @param startsAfterCut the prepare of the decision shard, which is the first step, is stranded
    * @param rowStreams the shards whose rows are listed
    * @param committedStreams the shards whose commit record is listed
+   * @param isDecisionDropped the final cut has the decision, but the promoted cut precedes it
    */
   record Evidence(
       Set<Operation> operations,
       int shardCount,
       boolean startsAfterCut,
       Set<String> rowStreams,
-      Set<String> committedStreams) {
+      Set<String> committedStreams,
+      boolean isDecisionDropped) {
     boolean hasAnyOperation(Operation... candidates) {
       return Stream.of(candidates).anyMatch(operations::contains);
     }
@@ -60,6 +63,8 @@ final class TransactionIndex implements Closeable {
   private final WriteOptions writeOptions;
   private final RocksDB database;
   private boolean hasAllShards = true;
+  private boolean hasAllDroppedDecisions = true;
+  private boolean hasUnknownDecision;
   private long partialCount;
 
   /** Creates an index in the new {@code directory}, which is deleted when the index is closed. */
@@ -97,18 +102,48 @@ final class TransactionIndex implements Closeable {
     if (write.change().operation() == Operation.PUT) {
       evidence.committedStreams().add(write.origin().stream());
     }
-    Evidence extended =
+    writeEvidence(
+        transaction,
         new Evidence(
             evidence.operations(),
             requireNonNullElse(transaction.shardCount(), evidence.shardCount()),
             evidence.startsAfterCut() || Boolean.TRUE.equals(transaction.onDecisionShard()),
             evidence.rowStreams(),
-            evidence.committedStreams());
+            evidence.committedStreams(),
+            evidence.isDecisionDropped()));
+  }
+
+  /** Records that a rewind has dropped the decision of {@code transaction}, after all writes. */
+  void addDroppedDecision(Transaction transaction) throws IOException {
+    Evidence evidence = readEvidence(transaction);
+    if (!evidence.operations().isEmpty()) {
+      writeEvidence(
+          transaction,
+          new Evidence(
+              evidence.operations(),
+              evidence.shardCount(),
+              evidence.startsAfterCut(),
+              evidence.rowStreams(),
+              evidence.committedStreams(),
+              /* isDecisionDropped= */ true));
+    }
+  }
+
+  void markDroppedDecisionsIncomplete() {
+    hasAllDroppedDecisions = false;
+  }
+
+  /** Returns whether the effect of a classified row depends on a dropped cut that has expired. */
+  boolean hasUnknownDecision() {
+    return hasUnknownDecision;
+  }
+
+  private void writeEvidence(Transaction transaction, Evidence evidence) throws IOException {
     try {
       database.put(
           writeOptions,
           transaction.id().getBytes(UTF_8),
-          BinaryCodec.encode(extended, Evidence.class));
+          BinaryCodec.encode(evidence, Evidence.class));
     } catch (RocksDBException e) {
       throw convertError(e);
     }
@@ -138,6 +173,7 @@ final class TransactionIndex implements Closeable {
     }
     Outcome production = getProductionOutcome(evidence);
     Outcome promotion = getPromotionOutcome(evidence);
+    hasUnknownDecision |= hasAllShards && promotion == Outcome.UNKNOWN;
     // A prepare stands for its row only if the shard has no commit record, so each row counts once.
     boolean representsRow =
         operation == Operation.PUT
@@ -206,7 +242,10 @@ final class TransactionIndex implements Closeable {
     if (evidence.hasAnyOperation(Operation.PREPARE, Operation.DECIDE, Operation.ABORT)) {
       return hasAllShards && !evidence.startsAfterCut() ? Outcome.ABORTED : Outcome.ABSENT;
     }
-    return hasAllShards ? Outcome.COMMITTED : Outcome.UNKNOWN;
+    if (evidence.isDecisionDropped()) {
+      return Outcome.ABORTED;
+    }
+    return hasAllShards && hasAllDroppedDecisions ? Outcome.COMMITTED : Outcome.UNKNOWN;
   }
 
   private static Effect getRowEffect(Outcome production, Outcome promotion) {
@@ -222,7 +261,7 @@ final class TransactionIndex implements Closeable {
     try {
       byte[] value = database.get(transaction.id().getBytes(UTF_8));
       return value == null
-          ? new Evidence(new HashSet<>(), 0, false, new HashSet<>(), new HashSet<>())
+          ? new Evidence(new HashSet<>(), 0, false, new HashSet<>(), new HashSet<>(), false)
           : BinaryCodec.decode(value, Evidence.class);
     } catch (RocksDBException e) {
       throw convertError(e);

@@ -22,7 +22,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +38,8 @@ import org.slf4j.LoggerFactory;
 public final class ClientEvidence {
   /** Keeps {@link WriteProof#savedEpoch} for a reboot after which the agent stays down. */
   private record SavedEpochFile(long epoch) {}
+
+  private record SignedProof(EpochKey key, WriteProof proof) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientEvidence.class);
   private static final FileFormat SAVED_EPOCH_FORMAT = new FileFormat("XSAV", 1);
@@ -52,9 +56,13 @@ public final class ClientEvidence {
   private final ControlBlock control;
   private final Function<String, ProofSigner> signerFactory;
   private final ProofSigner signer;
+
+  /** Has only sources with an authentic proof, because a client can name any. */
+  private final Map<String, ProofSigner> signersBySource = new ConcurrentHashMap<>();
+
   private final MirroredFile<LostWritesFile> lostWritesFile;
 
-  private volatile @Nullable WriteProof lastSignedProof;
+  private volatile @Nullable SignedProof lastSignedProof;
   private volatile long storedSavedEpoch;
   private long nextStoreAtNanos;
 
@@ -83,23 +91,32 @@ public final class ClientEvidence {
     var _ = signer.signProof(new EpochKey(0, 0, 0), log.readProof(), 0, 0);
   }
 
-  /** Signs a result of {@link CommitLog#readProof}. Returns it unchanged without a key. */
-  public WriteProof signProof(WriteProof proof) {
-    WriteProof signed = lastSignedProof;
-    if (signed == null || signed.position() != proof.position()) {
+  /**
+   * Signs a result of {@link CommitLog#readProof}, unless the service has no key.
+   *
+   * @param connectionId the id that the client has chosen; 0 for one of release 2.0.0
+   */
+  public WriteProof signProof(WriteProof proof, long connectionId) {
+    SignedProof signed = lastSignedProof;
+    if (signed == null || signed.proof().position() != proof.position()) {
       EpochKey key = EpochKeyStore.findKey(control);
       if (key == null) {
-        return proof;
+        return proof.withConnection(connectionId, 0);
       }
-      signed = signer.signProof(key, proof, log.readClock().epoch(), getSavedEpoch());
+      signed =
+          new SignedProof(
+              key, signer.signProof(key, proof, log.readClock().epoch(), getSavedEpoch()));
       lastSignedProof = signed;
     }
-    return signed;
+    return connectionId == 0
+        ? signed.proof()
+        : signer.bindProof(signed.key(), signed.proof(), connectionId);
   }
 
   /**
    * Returns for each of {@code proofs} whether the log contains it, and stores the authentic ones
-   * that it lacks. A client presents those again, so none is missed for lack of a key. Blocks.
+   * that it lacks. A client presents those again, so none is missed for lack of a key. A proof with
+   * a wrong MAC is not confirmed, because it can have replaced another import. Blocks.
    */
   public List<Boolean> checkProofs(List<WriteProof> proofs) throws IOException {
     List<Boolean> results = new ArrayList<>();
@@ -110,10 +127,10 @@ public final class ClientEvidence {
       for (WriteProof proof : proofs) {
         Optional<Boolean> isContained =
             proof.source().equals(name) ? log.findProof(proof, reader) : Optional.empty();
-        results.add(isContained.orElse(false));
+        boolean isAuthentic = key != null && signer.verifyProof(key, proof);
+        results.add(isContained.orElse(false) && (isAuthentic || proof.mac() == 0));
         if (isContained.equals(Optional.of(false))
-            && key != null
-            && signer.verifyProof(key, proof)
+            && isAuthentic
             && !isRecorded(proof)
             && log.confirmAbsence(proof, reader)) {
           lostProofs.add(proof);
@@ -137,7 +154,7 @@ public final class ClientEvidence {
     List<Dependency> dependencies = new ArrayList<>();
     boolean isComplete = true;
     for (WriteProof proof : proofs) {
-      if (key != null && signerFactory.apply(proof.source()).verifyProof(key, proof)) {
+      if (key != null && verifyProof(key, proof)) {
         dependencies.add(
             new Dependency(
                 proof.source(),
@@ -154,6 +171,19 @@ public final class ClientEvidence {
       }
     }
     return new Dependencies(dependencies, isComplete);
+  }
+
+  private boolean verifyProof(EpochKey key, WriteProof proof) {
+    ProofSigner known = signersBySource.get(proof.source());
+    if (known != null) {
+      return known.verifyProof(key, proof);
+    }
+    ProofSigner created = signerFactory.apply(proof.source());
+    boolean isAuthentic = created.verifyProof(key, proof);
+    if (isAuthentic) {
+      signersBySource.put(proof.source(), created);
+    }
+    return isAuthentic;
   }
 
   /** Copies the saved epoch from the control block to disk. Can be repeated after a failure. */

@@ -170,7 +170,7 @@ public final class CommitLog implements Closeable {
         : OptionalInt.empty();
   }
 
-  private static boolean hasData(Disk disk, Path dataDirectory) throws IOException {
+  public static boolean hasData(Disk disk, Path dataDirectory) throws IOException {
     LogHistory history = LogHistory.readIfIntact(disk, dataDirectory).orElse(LogHistory.EMPTY);
     if (!history.startsWithEmptyState() || history.trimPosition() > 0) {
       return true;

@@ -22,7 +22,17 @@ final class ProofSigner {
         proof.source(), proof.position(), proof.fingerprint(), epoch, savedEpoch, mac, 0);
   }
 
+  /** Returns {@code signed}, a result of {@link #signProof}, as a proof of one connection. */
+  WriteProof bindProof(EpochKey key, WriteProof signed, long connectionId) {
+    return signed.withConnection(
+        connectionId, authenticator.bindMac(key, signed.mac(), connectionId));
+  }
+
   boolean verifyProof(EpochKey key, WriteProof proof) {
-    return proof.mac() == signProof(key, proof, proof.epoch(), proof.savedEpoch()).mac();
+    return authenticator.verifyMac(
+        key,
+        new Proof(
+            proof.position(), proof.fingerprint(), proof.epoch(), proof.savedEpoch(), proof.mac()),
+        proof.connectionId());
   }
 }

@@ -4,7 +4,6 @@ import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
 
 /**
@@ -14,9 +13,9 @@ import java.util.List;
 public final class RestoredEpochKey {
   private RestoredEpochKey() {}
 
-  /** Gives one new, enforced key to all services of a timeline, of which none has run. */
-  public static void writeKey(Disk disk, List<Path> dataDirectories) throws IOException {
-    EpochKey key = EpochKey.generate(new SecureRandom()).enforceFrom(1);
+  /** Gives the same enforced {@code key} to services of a timeline, of which none has run. */
+  public static void writeKey(Disk disk, List<Path> dataDirectories, EpochKey key)
+      throws IOException {
     for (Path directory : dataDirectories) {
       EpochKeyStore.getFile(disk, directory).writeValue(key);
     }

@@ -287,7 +287,7 @@ final class ClientConnection {
   private void checkProofs(FrameReader arguments, FrameWriter reply) throws IOException {
     server
         .evidence()
-        .checkProofs(arguments.readList(() -> ProofFrame.readProof(arguments, 0)))
+        .checkProofs(ProofFrame.readCheckedProofs(arguments))
         .forEach(reply::writeBoolean);
   }
 
@@ -326,7 +326,9 @@ final class ClientConnection {
   private synchronized void queueReplies(List<FrameWriter> replies) {
     WriteProof proof = server.log().readProof();
     if (handshake.requestsProofs() && proof.position() != provenPosition) {
-      queueReply(ProofFrame.startFrame(server.evidence().signProof(proof)), HybridTimestamp.ZERO);
+      queueReply(
+          ProofFrame.startFrame(server.evidence().signProof(proof, handshake.connectionId())),
+          HybridTimestamp.ZERO);
       provenPosition = proof.position();
     }
     HybridTimestamp clock = server.log().readClock();

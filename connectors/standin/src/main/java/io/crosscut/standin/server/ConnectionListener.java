@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.platform.Address;
 import io.crosscut.protocol.transport.ConnectionBudget;
+import io.crosscut.standinclient.wire.DirectoryQuery;
 import io.crosscut.standinclient.wire.FrameChannel;
+import io.crosscut.standinclient.wire.FrameReader;
 import io.crosscut.standinclient.wire.FrameSocket;
 import io.crosscut.standinclient.wire.Handshake;
 import io.crosscut.standinclient.wire.Reply;
@@ -118,7 +120,13 @@ public final class ConnectionListener implements Closeable {
     socket.setSoTimeout(HANDSHAKE_TIMEOUT_MS);
     Handshake handshake;
     try {
-      handshake = readHandshake(frames);
+      FrameReader firstFrame = frames.readFrame(MAX_HANDSHAKE_BYTES);
+      Optional<DirectoryQuery> query = DirectoryQuery.tryDecode(firstFrame);
+      if (query.isPresent()) {
+        frames.sendFrames(List.of(query.get().encodeReply(server.directory().get())));
+        return;
+      }
+      handshake = decodeHandshake(firstFrame);
     } catch (IllegalArgumentException refusal) {
       frames.sendFrames(
           List.of(
@@ -175,8 +183,8 @@ public final class ConnectionListener implements Closeable {
     }
   }
 
-  private Handshake readHandshake(FrameSocket frames) throws IOException {
-    Handshake handshake = Handshake.decode(frames.readFrame(MAX_HANDSHAKE_BYTES));
+  private Handshake decodeHandshake(FrameReader frame) {
+    Handshake handshake = Handshake.decode(frame);
     if (!handshake.clusterId().equals(server.clusterId())
         || handshake.timeline() != server.timeline()) {
       throw new IllegalArgumentException(

@@ -5,7 +5,9 @@ import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.standin.store.StateStore;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -31,13 +33,23 @@ public final class InDoubtResolver {
    * @param shards all shards, indexed by their number, with every record visible in their stores
    */
   public static void resolveTransactions(List<Shard> shards) throws IOException {
+    resolveTransactions(shards, shards.size(), listDecisions(shards));
+  }
+
+  /**
+   * Acts like {@link #resolveTransactions(List)} on some of the {@code shardCount} shards.
+   *
+   * @param committedIds the decisions of all shards at the cut
+   */
+  public static void resolveTransactions(List<Shard> shards, int shardCount, Set<UUID> committedIds)
+      throws IOException {
     for (Shard shard : shards) {
       ReservedKey.PREPARE.scanKeys(
           shard.store(),
           shard.streamIndex(),
           (id, value) -> {
             Prepare prepare = Prepare.decode(value);
-            if (prepare.decisionShard() >= shards.size()) {
+            if (prepare.decisionShard() >= shardCount) {
               throw new CorruptDataException(
                   "transaction "
                       + id
@@ -45,12 +57,7 @@ public final class InDoubtResolver {
                       + prepare.decisionShard()
                       + ", which the cut lacks");
             }
-            Shard decisionShard = shards.get(prepare.decisionShard());
-            boolean isCommitted =
-                decisionShard
-                        .store()
-                        .findValue(decisionShard.streamIndex(), ReservedKey.DECISION.encodeKey(id))
-                    != null;
+            boolean isCommitted = committedIds.contains(UUID.fromString(id));
             shard.applyRecord(
                 mutations -> prepare.writeResolution(UUID.fromString(id), isCommitted, mutations));
           });
@@ -65,6 +72,16 @@ public final class InDoubtResolver {
               shard.applyRecord(mutations -> mutations.delete(ReservedKey.DECISION.wrapKey(id))));
     }
     flushStores(shards);
+  }
+
+  /** Returns the committed transactions whose decision one of {@code shards} has. */
+  public static Set<UUID> listDecisions(List<Shard> shards) throws IOException {
+    Set<UUID> ids = new LinkedHashSet<>();
+    for (Shard shard : shards) {
+      ReservedKey.DECISION.scanKeys(
+          shard.store(), shard.streamIndex(), (id, _) -> ids.add(UUID.fromString(id)));
+    }
+    return ids;
   }
 
   private static void flushStores(List<Shard> shards) throws IOException {

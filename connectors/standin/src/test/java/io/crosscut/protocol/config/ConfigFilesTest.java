@@ -216,7 +216,7 @@ class ConfigFilesTest {
         .hasMessageContainingAll(
             "line 4: unknown key " + tableName,
             expectedRemedy,
-            "retention, standby, standin, timeline");
+            "retention, schedule, standby, standin, timeline");
   }
 
   @Test
@@ -251,15 +251,18 @@ class ConfigFilesTest {
         NodeConfig.StandbyConfig.class,
         StandinConfig.class,
         NodeConfig.AgentConfig.class,
+        HostConfig.class,
         LinkConfig.class,
-        TlsConfig.class
+        TlsConfig.class,
+        ScheduleConfig.class,
+        ArchiveConfig.class
       })
   void referenceListsExactlyTheKeysOfEachTable(Class<?> table) throws IOException {
     String tableName = table.getSimpleName().replace("Config", "").toLowerCase(Locale.ROOT);
     String heading = table == ClusterConfig.class ? "Top level" : "`\\[+" + tableName + "]+`";
     Matcher section =
         Pattern.compile("(?s)\n## " + heading + "\n.*?\n## ")
-            .matcher(Files.readString(Path.of("../../docs/configuration.md")));
+            .matcher(Files.readString(Path.of("../../docs/reference/configuration.md")));
     assertThat(section.find()).as("section %s exists", heading).isTrue();
     assertThat(
             Pattern.compile("\n\\| `(\\w+)` ")

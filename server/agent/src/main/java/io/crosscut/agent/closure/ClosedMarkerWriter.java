@@ -1,33 +1,30 @@
 package io.crosscut.agent.closure;
 
-import static io.crosscut.platform.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.agent.marker.MarkerWriter;
-import io.crosscut.agent.marker.PendingRecords;
 import io.crosscut.agent.source.ClosureAdapter;
 import io.crosscut.agent.source.SourceContext;
-import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.platform.Message;
-import io.crosscut.platform.Worker;
 import io.crosscut.protocol.marker.ClosedMarker;
-import io.crosscut.protocol.marker.ClosureFindings;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.ClosureProtocol;
+import io.crosscut.protocol.message.ClosureProtocol.EndsObserved;
 import io.crosscut.protocol.message.ClosureProtocol.ExtendMarker;
 import io.crosscut.protocol.message.ClosureProtocol.JoinClosure;
+import io.crosscut.protocol.message.ClosureProtocol.JoinConfirmed;
 import io.crosscut.protocol.message.ClosureProtocol.LeaveClosure;
 import io.crosscut.protocol.message.ClosureProtocol.MarkerProposal;
 import io.crosscut.protocol.message.ClosureProtocol.MarkersClosed;
+import io.crosscut.protocol.message.ClosureProtocol.ObserveEnds;
 import io.crosscut.protocol.message.ClosureProtocol.ProposeMarker;
+import io.crosscut.protocol.message.ClosureProtocol.WriterBusy;
 import io.crosscut.protocol.message.EpochRecord;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -36,14 +33,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An external source's side of the {@link ClosureProtocol}: answers the leader's rounds, and
- * journals the markers that the coordinators commit. An entry has nothing of this process or its
- * host, so every agent of the source ships the same one.
+ * An external source's side of the {@link ClosureProtocol}. Every agent of the source joins, and
+ * gives the committed markers to its {@link MarkerFollower}. The writer also answers the leader's
+ * rounds.
  */
 public final class ClosedMarkerWriter implements MarkerWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClosedMarkerWriter.class);
-  private static final int MAX_MARKERS_PER_SYNC = 1024;
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  /** The work of a normal epoch is shorter. */
+  private static final long MIN_BUSY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A call to the source that exceeds the duration of its backlog by this counts as hung. */
+  private static final long MAX_CALL_NANOS = MILLISECONDS.toNanos(1000);
 
   /** One closure. Only the source thread uses {@code proposer}. */
   private static final class Closure {
@@ -63,32 +65,25 @@ public final class ClosedMarkerWriter implements MarkerWriter {
   private final ClosureAdapter source;
   private final Consumer<Message> coordinators;
   private final Runnable pollListener;
+  private final Runnable stateListener;
   private final Runnable failureListener;
-  private final PendingRecords records = new PendingRecords();
-
-  /** The committed markers after {@link #markerEpoch}, without a gap. */
-  private final Deque<ClosedMarker> unjournaledMarkers = new ArrayDeque<>();
-
-  /** The last request to the coordinators; null unless this process takes part in closures. */
-  private @Nullable JoinClosure join;
-
+  private final MarkerFollower follower;
   private @Nullable Closure closure;
-
-  /** The running generation, until its base has been read; otherwise 0. */
-  private long unjoinedGeneration;
-
-  private long joinCount;
-  private long markerEpoch;
-  private long maxMarkerEpoch = Long.MAX_VALUE;
-
-  /** Counts the calls of {@link #stop}, after which earlier tasks have no effect on this object. */
-  private long stopCount;
-
-  private boolean isJournaling;
+  private long joinId;
+  private boolean isJoined;
+  private boolean isJoinConfirmed;
+  private boolean isRunning;
+  private boolean isProposing;
+  private long term;
+  private boolean hasStandbyVotes;
+  private boolean hasJoinedWithoutVotes;
+  private long closedEpoch;
+  private long lastMarkerAtNanos;
 
   /**
-   * Calls {@code pollListener} whenever the source should be read, and {@code failureListener} if
-   * the generation cannot continue.
+   * Calls {@code pollListener} whenever the source should be read, {@code stateListener} when
+   * {@link #isAwaitingMarkers} may have changed, and {@code failureListener} if the generation
+   * cannot continue.
    *
    * @param coordinators sends a message to all connected coordinators
    */
@@ -97,22 +92,74 @@ public final class ClosedMarkerWriter implements MarkerWriter {
       ClosureAdapter source,
       Consumer<Message> coordinators,
       Runnable pollListener,
+      Runnable stateListener,
       Runnable failureListener) {
     this.context = context;
     this.source = source;
     this.coordinators = coordinators;
     this.pollListener = pollListener;
+    this.stateListener = stateListener;
     this.failureListener = failureListener;
+    lastMarkerAtNanos = context.platform().clock().getMonotonicNanos();
+    follower = new MarkerFollower(context, this::handleJournalChange);
     context.platform().loop().scheduleRepeatedly(POLL_INTERVAL_NANOS, pollListener);
+  }
+
+  /**
+   * Takes the election's state.
+   *
+   * @param newTerm 0 unless this process is the writer
+   * @param newClosedEpoch the newest epoch whose marker any agent may have shipped
+   */
+  public void setWriterState(long newTerm, boolean hasVotes, long newClosedEpoch) {
+    boolean isNewTerm = newTerm != term;
+    boolean hasGainedVotes = hasVotes && !hasStandbyVotes;
+    term = newTerm;
+    hasStandbyVotes = hasVotes;
+    closedEpoch = newClosedEpoch;
+    if (isNewTerm) {
+      context.progress().isJournalUnconfirmed = true;
+    }
+    // Late acknowledgements make the votes lapse often, and each join restarts the closure.
+    boolean isJoinOutdated = hasJoinedWithoutVotes || closedEpoch > follower.getAcceptedEpoch();
+    if (isJoined && (isNewTerm || (hasGainedVotes && isJoinOutdated))) {
+      joinClosure();
+    }
+  }
+
+  @Override
+  public void followGeneration(long generation) {
+    if (generation != follower.getGeneration()) {
+      leaveClosure();
+      follower.followGeneration(generation);
+    }
+  }
+
+  @Override
+  public boolean isAwaitingMarkers(long generation) {
+    return generation != follower.getGeneration()
+        || !(follower.hasGeneration() || (isJoinConfirmed && !follower.hasUnjournaledMarkers()));
+  }
+
+  /** Returns whether this process can ship {@code generation} after delta {@code epoch}. */
+  public boolean hasMarkersAfter(long generation, long epoch) {
+    return generation == follower.getGeneration() && follower.hasMarkersAfter(epoch);
+  }
+
+  /** Frees a candidate's markers before the saved cut {@code epoch}. */
+  public void releaseBefore(long epoch) {
+    follower.releaseBefore(epoch);
   }
 
   @Override
   public void start(long generation, long lastEpoch) {
-    markerEpoch = lastEpoch;
-    unjoinedGeneration = generation;
-    if (lastEpoch >= generation) {
-      // An earlier process may have proposed the next marker.
-      source.recordProposal(lastEpoch + 1);
+    isRunning = true;
+    if (generation != follower.getGeneration()) {
+      follower.followOwnSnapshot(generation);
+      context.progress().isJournalUnconfirmed = false;
+    } else if (lastEpoch >= generation) {
+      // A generation has a closed marker only after its base is stored.
+      recordBaseRead();
     }
   }
 
@@ -122,40 +169,36 @@ public final class ClosedMarkerWriter implements MarkerWriter {
    */
   @Override
   public void recordBaseRead() {
-    if (unjoinedGeneration > 0) {
-      joinClosure(unjoinedGeneration);
-      unjoinedGeneration = 0;
+    if (isRunning && !isProposing && follower.isLoaded()) {
+      isProposing = true;
+      joinClosure();
     }
   }
 
   @Override
   public void stop() {
-    stopCount++;
-    unjoinedGeneration = 0;
-    isJournaling = false;
-    unjournaledMarkers.clear();
-    replaceClosure(null);
-    if (join != null) {
-      join = null;
-      coordinators.accept(new LeaveClosure());
+    isRunning = false;
+    if (isProposing) {
+      isProposing = false;
+      joinClosure();
     }
   }
 
   @Override
   public void acceptRecords(List<EpochRecord> announced) {
-    records.addRecords(announced, markerEpoch);
+    follower.acceptRecords(announced);
     advanceState();
   }
 
   @Override
   public void setMaxMarkerEpoch(long epoch) {
-    maxMarkerEpoch = epoch;
+    follower.setMaxMarkerEpoch(epoch);
     advanceState();
   }
 
   @Override
   public long getMarkerEpoch() {
-    return markerEpoch;
+    return follower.getJournaledEpoch();
   }
 
   @Override
@@ -163,24 +206,41 @@ public final class ClosedMarkerWriter implements MarkerWriter {
     return false;
   }
 
+  /** Keeps the candidates from replacing a writer that is only slow; they would be no faster. */
+  public void reportWork() {
+    long callNanos = context.access().getQueueingNanos();
+    long backlogNanos =
+        Math.max(0, context.platform().clock().getMonotonicNanos() - callNanos - lastMarkerAtNanos);
+    if (isProposing
+        && context.access().getBusyNanos() >= MIN_BUSY_NANOS
+        && callNanos < MAX_CALL_NANOS + backlogNanos
+        && context.access().findFailure().isEmpty()) {
+      coordinators.accept(new WriterBusy());
+    }
+  }
+
   /** Repeats the standing request on a new connection to {@code coordinator}. */
   public void handleSubscription(Consumer<Message> coordinator) {
-    if (join != null) {
-      coordinator.accept(new JoinClosure(join.joinId(), join.generation(), getAcceptedEpoch()));
+    if (isJoined) {
+      coordinator.accept(createJoin());
     }
   }
 
   /** Handles a message from {@code coordinator}. */
   public void handleMessage(ClosureProtocol message, Consumer<Message> coordinator) {
-    JoinClosure current = join;
-    if (current == null) {
+    if (!isJoined) {
       return;
     }
     switch (message) {
-      case MarkersClosed(List<ClosedMarker> markers) ->
-          acceptMarkers(markers, current.generation());
-      case ProposeMarker request when request.joinId() == current.joinId() ->
-          acceptRequest(request, coordinator, current.generation());
+      case MarkersClosed(List<ClosedMarker> markers) -> markers.forEach(this::acceptMarker);
+      case JoinConfirmed(long id) when id == joinId -> {
+        isJoinConfirmed = true;
+        stateListener.run();
+      }
+      case ObserveEnds request when isProposing && request.joinId() == joinId ->
+          observeEnds(request, coordinator);
+      case ProposeMarker request when isProposing && request.joinId() == joinId ->
+          acceptRequest(request, coordinator);
       case ExtendMarker(long closureId, byte[] required)
           when closure != null && closure.request.closureId() == closureId ->
           runRound(requireNonNull(closure), DependencyToken.decodeBytes(required).dependencies());
@@ -189,34 +249,75 @@ public final class ClosedMarkerWriter implements MarkerWriter {
     advanceState();
   }
 
-  private void joinClosure(long generation) {
-    join = new JoinClosure(++joinCount, generation, getAcceptedEpoch());
-    coordinators.accept(join);
+  private void joinClosure() {
+    replaceClosure(null);
+    joinId++;
+    isJoined = true;
+    isJoinConfirmed = false;
+    hasJoinedWithoutVotes = false;
+    coordinators.accept(createJoin());
   }
 
-  private long getAcceptedEpoch() {
-    return unjournaledMarkers.isEmpty() ? markerEpoch : unjournaledMarkers.getLast().getLastEpoch();
+  private JoinClosure createJoin() {
+    hasJoinedWithoutVotes |= !hasStandbyVotes;
+    return new JoinClosure(
+        joinId,
+        follower.getGeneration(),
+        follower.getAcceptedEpoch(),
+        isProposing ? term : 0,
+        hasStandbyVotes,
+        Math.max(closedEpoch, follower.getAcceptedEpoch()),
+        source.observesEnds());
   }
 
-  /** All three coordinators send each marker. A restart can have journaled a part of its range. */
-  private void acceptMarkers(List<ClosedMarker> markers, long generation) {
-    for (ClosedMarker closed : markers) {
-      long nextEpoch = getAcceptedEpoch() + 1;
-      if (closed.generation() == generation
-          && closed.firstEpoch() <= nextEpoch
-          && nextEpoch <= closed.getLastEpoch()) {
-        unjournaledMarkers.add(closed);
-      }
+  private void observeEnds(ObserveEnds request, Consumer<Message> leader) {
+    // A read of the ended epochs would only delay the proposal that follows.
+    source.recordProposal(follower.getLastEndedEpoch());
+    context
+        .access()
+        .submit(
+            source::observeEnds,
+            ends -> leader.accept(new EndsObserved(request.closureId(), ends)),
+            () -> {
+              if (isProposing && request.joinId() == joinId) {
+                reportFailure();
+              }
+            });
+  }
+
+  private void leaveClosure() {
+    replaceClosure(null);
+    isProposing = false;
+    isJoinConfirmed = false;
+    if (isJoined) {
+      isJoined = false;
+      coordinators.accept(new LeaveClosure());
     }
   }
 
-  private void acceptRequest(ProposeMarker request, Consumer<Message> leader, long generation) {
-    long nextEpoch = getAcceptedEpoch() + 1;
+  private void acceptMarker(ClosedMarker closed) {
+    if (!follower.acceptMarker(closed)) {
+      return;
+    }
+    source.recordProposal(closed.getLastEpoch());
+    lastMarkerAtNanos = context.platform().clock().getMonotonicNanos();
+    if (!follower.hasGeneration()) {
+      // No session may read the journal while it is replaced.
+      stateListener.run();
+    } else if (closure != null
+        && closure.isStarted
+        && closure.request.firstEpoch() == closed.firstEpoch()) {
+      context.progress().isJournalUnconfirmed = false;
+    }
+  }
+
+  private void acceptRequest(ProposeMarker request, Consumer<Message> leader) {
+    long nextEpoch = follower.getAcceptedEpoch() + 1;
     if (request.firstEpoch() == nextEpoch) {
       replaceClosure(new Closure(request, leader));
     } else if (request.firstEpoch() < nextEpoch) {
       // The sender is a former leader, or its log lacks markers. It must continue after them.
-      joinClosure(generation);
+      joinClosure();
     } else {
       LOGGER.warn(
           "the coordinators no longer have the markers of epochs {} to {}; the source is seeded"
@@ -234,127 +335,83 @@ public final class ClosedMarkerWriter implements MarkerWriter {
     closure = next;
   }
 
+  private void handleJournalChange() {
+    if (!isJoined && !isRunning) {
+      joinClosure();
+    }
+    if (isRunning) {
+      pollListener.run();
+    } else {
+      stateListener.run();
+    }
+    advanceState();
+    context.access().submitDespiteDivergence(this::prepareJournal, _ -> {}, () -> {});
+  }
+
   private void advanceState() {
-    journalDueMarkers();
+    follower.journalDueMarkers();
     Closure current = closure;
     // The proposal starts from the journal's last marker, and needs the topology of its epoch.
     if (current != null
         && !current.isStarted
-        && markerEpoch == current.request.firstEpoch() - 1
-        && current.request.lastEpoch() <= getLastEndedEpoch()) {
+        && follower.getJournaledEpoch() == current.request.firstEpoch() - 1
+        && current.request.lastEpoch() <= follower.getLastEndedEpoch()) {
       current.isStarted = true;
       source.recordProposal(current.request.lastEpoch());
       runRound(current, List.of());
     }
   }
 
-  private long getLastEndedEpoch() {
-    return Math.min(records.getAnnouncedEpoch() - 1, maxMarkerEpoch);
-  }
-
   private void runRound(Closure current, List<ExternalDependency> required) {
-    submitTask(
-        () ->
-            current.isReplaced
-                ? Optional.<MarkerProposal>empty()
-                : computeProposal(current, required),
-        proposal -> proposal.ifPresent(current.leader));
+    context
+        .access()
+        .submit(
+            () ->
+                current.isReplaced
+                    ? Optional.<MarkerProposal>empty()
+                    : computeProposal(current, required),
+            proposal -> {
+              if (!current.isReplaced) {
+                proposal.ifPresentOrElse(current.leader, this::joinClosure);
+              }
+            },
+            () -> {
+              if (!current.isReplaced) {
+                reportFailure();
+              }
+            });
   }
 
   /** Runs on the source thread. */
   private Optional<MarkerProposal> computeProposal(
       Closure current, List<ExternalDependency> required) throws IOException {
     if (current.proposer == null) {
-      Marker previous = requireNonNull(context.journal().getLastEntry()).marker();
-      if (previous.epoch() != current.request.firstEpoch() - 1) {
+      MarkerEntry previous = requireNonNull(context.journal().getLastEntry());
+      if (previous.getEpoch() != current.request.firstEpoch() - 1) {
         // Another leader's closure of these epochs was committed meanwhile.
         return Optional.empty();
       }
+      verifyJournal(current.request);
       current.proposer = new MarkerProposer(context.source(), source, current.request, previous);
     }
-    return Optional.of(current.proposer.runRound(required, context.progress().shippedSavedEpoch));
+    return Optional.of(current.proposer.runRound(required, context.progress().shippedEpoch));
   }
 
-  private void journalDueMarkers() {
-    long lastEpoch =
-        Math.min(
-            Math.min(getAcceptedEpoch(), getLastEndedEpoch()), markerEpoch + MAX_MARKERS_PER_SYNC);
-    if (isJournaling || lastEpoch <= markerEpoch) {
-      return;
+  /** Runs on the source thread. Compares the journal with the leader's last marker. */
+  private void verifyJournal(ProposeMarker request) throws IOException {
+    long epoch = request.committedEpoch();
+    if (epoch >= context.journal().getFirstEpoch()
+        && context.journal().readEntry(epoch).placedBeforeMicros()
+            != request.committedBeforeMicros()) {
+      throw new SourceTrimmedException(
+          "marker " + epoch + " in the journal is from a log that the coordinators have lost");
     }
-    isJournaling = true;
-    List<MarkerEntry> entries = createEntries(lastEpoch);
-    submitTask(
-        () -> appendEntries(entries),
-        _ -> {
-          isJournaling = false;
-          markerEpoch = lastEpoch;
-          unjournaledMarkers.removeIf(closed -> closed.getLastEpoch() <= lastEpoch);
-          records.discardThrough(lastEpoch + 1);
-          pollListener.run();
-          advanceState();
-          submitTask(this::prepareJournal, _ -> {});
-        });
-  }
-
-  /**
-   * The ends were read after the record that opened each next epoch was committed, so the age needs
-   * no margin. The first epoch of a range has all its writes, and so its findings.
-   */
-  private List<MarkerEntry> createEntries(long lastEpoch) {
-    List<MarkerEntry> entries = new ArrayList<>();
-    for (ClosedMarker closed : unjournaledMarkers) {
-      long endEpoch = Math.min(closed.getLastEpoch(), lastEpoch);
-      for (long epoch = Math.max(closed.firstEpoch(), markerEpoch + 1);
-          epoch <= endEpoch;
-          epoch++) {
-        EpochRecord nextEpoch = records.findRecord(epoch + 1);
-        entries.add(
-            new MarkerEntry(
-                closed.generation(),
-                new Marker(epoch, closed.marker().positions()),
-                nextEpoch,
-                closed.closedBeforeMicros(),
-                nextEpoch == null ? null : 0L,
-                epoch == closed.firstEpoch() ? closed.findings() : ClosureFindings.NONE));
-      }
-    }
-    return entries;
-  }
-
-  /** Runs on the source thread. */
-  private boolean appendEntries(List<MarkerEntry> entries) throws IOException {
-    checkInvariant(
-        entries.getFirst().getEpoch() == context.journal().getLastEpoch() + 1,
-        "marker %s does not follow the journal's marker %s",
-        entries.getFirst().getEpoch(),
-        context.journal().getLastEpoch());
-    context.journal().append(entries);
-    return true;
   }
 
   /** Runs on the source thread, after the read that ships the new markers. */
   private boolean prepareJournal() throws IOException {
     context.journal().prepareAppends();
     return true;
-  }
-
-  private <T> void submitTask(Worker.Task<T> task, Consumer<T> callback) {
-    long stopCountAtStart = stopCount;
-    context
-        .access()
-        .submit(
-            task,
-            result -> {
-              if (stopCount == stopCountAtStart) {
-                callback.accept(result);
-              }
-            },
-            () -> {
-              if (stopCount == stopCountAtStart) {
-                reportFailure();
-              }
-            });
   }
 
   private void reportFailure() {

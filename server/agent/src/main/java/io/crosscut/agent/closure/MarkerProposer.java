@@ -1,5 +1,6 @@
 package io.crosscut.agent.closure;
 
+import io.crosscut.agent.source.ClosureAdapter;
 import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.connector.external.CutClosure;
 import io.crosscut.connector.external.CutClosure.ItemListing;
@@ -12,6 +13,7 @@ import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.protocol.marker.ClosureFindings;
+import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.ClosureProtocol;
 import io.crosscut.protocol.message.ClosureProtocol.MarkerProposal;
 import io.crosscut.protocol.message.ClosureProtocol.ProposeMarker;
@@ -59,6 +61,7 @@ final class MarkerProposer {
 
   private final CutClosure closure;
   private final long closureId;
+  private final MarkerEntry previous;
   private final Queue<ExternalDependency> unreportedDependencies = new ArrayDeque<>();
   private final Set<ExternalDependency> missingDependencies = new HashSet<>();
   private Marker proposedMarker;
@@ -76,20 +79,25 @@ final class MarkerProposer {
   /**
    * Reads the ends of the streams (rule 25). {@code previous} is the marker of the previous cut.
    */
-  MarkerProposer(SourceAdapter source, CutClosure closure, ProposeMarker request, Marker previous)
+  MarkerProposer(
+      SourceAdapter source, ClosureAdapter closure, ProposeMarker request, MarkerEntry previous)
       throws IOException {
+    this.previous = previous;
     this.closure = closure;
     closureId = request.closureId();
     needsAllItems = request.includesAllItems();
-    scannedMarker = previous;
+    scannedMarker = previous.marker();
     proposedMarker =
-        source.placeMarkers(request.lastEpoch(), request.lastEpoch(), previous).getFirst();
+        source.placeMarkers(request.lastEpoch(), request.lastEpoch(), scannedMarker).getFirst();
+    if (request.observedEnds() != null) {
+      proposedMarker = closure.includeObservedEnds(proposedMarker, request.observedEnds());
+    }
     // Second, so that it has every stream of the marker.
     unreportedStreamIds = closure.listStreamIds().stream().sorted().toList();
   }
 
   /** Raises the marker to include {@code required}, and returns the reply of this round. */
-  MarkerProposal runRound(List<ExternalDependency> required, long savedEpoch) throws IOException {
+  MarkerProposal runRound(List<ExternalDependency> required, long shippedEpoch) throws IOException {
     includeDependencies(required);
     if (needsAllItems) {
       ItemListing listing = closure.extendToAllItems(proposedMarker);
@@ -108,7 +116,9 @@ final class MarkerProposer {
             dependencies,
             !needsAllItems && unreportedDependencies.isEmpty() && isScanned(),
             findings,
-            savedEpoch);
+            shippedEpoch,
+            previous.placedBeforeMicros(),
+            previous.getEpoch() < previous.generation() ? previous.marker() : null);
     unreportedStreamIds = List.of();
     return proposal;
   }
@@ -119,6 +129,7 @@ final class MarkerProposer {
     }
     MarkerExtension extension = closure.extendMarker(proposedMarker, required);
     raiseMarker(extension.marker());
+    findings = findings.addUntrackedWrites(extension.unverifiable().size());
     for (ExternalDependency missing : extension.missing()) {
       if (missingDependencies.size() >= MAX_REMEMBERED_MISSING_COUNT
           || missingDependencies.add(missing)) {

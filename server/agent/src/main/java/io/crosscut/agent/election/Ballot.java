@@ -119,6 +119,19 @@ public final class Ballot implements Dialer.Listener {
         grantIds);
   }
 
+  /** Creates a claim of a {@link TakeoverElection}, whose competitors are no copies. */
+  WriterClaim createTermClaim(
+      Candidate candidate, boolean replacesPredecessor, long topologyEpoch, List<Long> grantIds) {
+    return new WriterClaim(
+        candidate,
+        round,
+        replacesPredecessor && candidate.tail() != null,
+        List.of(),
+        List.of(),
+        topologyEpoch,
+        grantIds);
+  }
+
   private List<ComparedTail> listComparedTails(Candidate candidate) {
     return checkedVote == null || candidate.tail() == null || candidate.unreportedBreak() != null
         ? List.of()

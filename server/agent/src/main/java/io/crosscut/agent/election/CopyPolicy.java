@@ -44,7 +44,8 @@ final class CopyPolicy {
   /** Takes the result of an inspection, which {@code state} precedes. */
   Eligibility updateEligibility(
       SourceInspection inspection, SourceHistory source, ElectionState state) {
-    takeover.updateLastWriter(witnesses.streamPredecessors(), source);
+    takeover.updateLastWriter(
+        witnesses.streamPredecessors(), source, inspection.findRebuild().isPresent());
     witnesses
         .listRunningCompetitors()
         .max(Comparator.comparing(CandidateRank::of))

@@ -13,6 +13,7 @@ import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
 import io.crosscut.protocol.topology.LostProofs;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange;
+import io.crosscut.protocol.topology.TopologyChange.AcceptRebuild;
 import io.crosscut.protocol.topology.TopologyChange.WithdrawBreak;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -110,6 +111,12 @@ final class LossFindings {
     if (state.isElected()) {
       LossReporter.findInvalidCutsReport(source, context.access().getLastValidEpoch())
           .ifPresent(changes::add);
+    }
+    if (state.isElected() && source.state() == SourceHistory.State.DIVERGED) {
+      inspection
+          .findRebuild()
+          .ifPresent(
+              origin -> changes.add(new AcceptRebuild(source.getName(), origin.generation())));
     }
     if (state.wasVerifiedAsWriter()) {
       findDisprovedBreak(source)

@@ -4,6 +4,8 @@ import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.connector.source.LostWrites;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Proof;
+import io.crosscut.connector.source.RebuildOrigin;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.frame.SequenceId;
@@ -14,11 +16,13 @@ import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.JournalEnd;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
+import io.crosscut.protocol.topology.LostProofs;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *     accepted that
  * @param verifiedTails the earlier writers' tails that the log certainly has, and has not trimmed
  * @param lostWrites see {@link io.crosscut.connector.source.LossEvidence#listLostWrites}
+ * @param content see {@link SourceContent#readContent}
  */
 public record SourceInspection(
     @Nullable Marker tail,
@@ -46,7 +51,12 @@ public record SourceInspection(
     List<LastWriter> lostPredecessors,
     List<Marker> verifiedTails,
     List<ComparedClaim> competitors,
-    List<LostWrites> lostWrites) {
+    List<LostWrites> lostWrites,
+    @Nullable SourceContent content) {
+  /** See {@link SourceContent#rebuild}. */
+  Optional<RebuildOrigin> findRebuild() {
+    return Optional.ofNullable(content).map(SourceContent::rebuild);
+  }
 
   /** A competitor, and whether the log contains its tail and its start marker. */
   public record ComparedClaim(
@@ -119,7 +129,12 @@ public record SourceInspection(
                 containsMarker(source, candidate.startMarker())));
       }
     }
-    long trimmedEpoch = context.journal().getFirstEpoch() - 1;
+    SourceContent content = SourceContent.readContent(context, history);
+    // Rebuilt data has taken no write before its restore, although its journal is empty.
+    long trimmedEpoch =
+        content != null && content.rebuild() != null
+            ? content.rebuild().savedEpoch()
+            : context.journal().getFirstEpoch() - 1;
     MarkerEntry lastEntry = context.journal().getLastEntry();
     JournalEnd journalEnd =
         lastEntry == null
@@ -138,7 +153,8 @@ public record SourceInspection(
           lostPredecessors,
           verifiedTails,
           competitors,
-          source.listLostWrites());
+          source.listLostWrites(),
+          content);
     } catch (SourceDivergedException | SourceTrimmedException unreadable) {
       if (unreadable instanceof SourceDivergedException divergence) {
         context.access().recordDivergence(divergence);
@@ -154,7 +170,8 @@ public record SourceInspection(
           lostPredecessors,
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          content);
     }
   }
 
@@ -166,6 +183,13 @@ public record SourceInspection(
         && earlierTail != null
         && source.comparePositions(tail.positions().getFirst(), earlierTail.positions().getFirst())
             > 0;
+  }
+
+  /** Returns the proofs of the tails of {@link #lostPredecessors}. */
+  List<Proof> listLostTails() {
+    return lostPredecessors.stream()
+        .map(lost -> LostProofs.createTailProof(lost.tail(), lost.savedEpoch(), lost.savedEpoch()))
+        .toList();
   }
 
   /** Only the reseed after a break accepts the loss of what a process of {@code sequence} had. */

@@ -6,10 +6,12 @@ import io.crosscut.agent.source.SourceAccess;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.Hashes;
+import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.WriterHost;
 import io.crosscut.protocol.topology.SourceHistory;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -55,6 +57,7 @@ final class TakeoverConfirmation {
   private @Nullable Path foundFile;
   private @Nullable Path loggedFile;
   private boolean isPolling;
+  private boolean isRebuilt;
 
   TakeoverConfirmation(SourceContext context, AgentProcess process) {
     disk = context.platform().disk();
@@ -63,8 +66,13 @@ final class TakeoverConfirmation {
     this.process = process;
   }
 
-  /** Takes the witnesses' {@code predecessors}, and polls for the file that the newest requires. */
-  void updateLastWriter(Stream<LastWriter> predecessors, SourceHistory source) {
+  /**
+   * Takes the witnesses' {@code predecessors}, and polls for the file that the newest requires.
+   *
+   * @param isRebuilt an operator has restored the source here, which confirms the takeover too
+   */
+  void updateLastWriter(Stream<LastWriter> predecessors, SourceHistory source, boolean isRebuilt) {
+    this.isRebuilt = isRebuilt;
     lastWriter =
         Stream.concat(predecessors, Stream.ofNullable(lastWriter))
             .filter(
@@ -150,8 +158,16 @@ final class TakeoverConfirmation {
   private void pollFile(Takeover takeover) {
     Path file = getFile(takeover);
     isPolling = true;
+    boolean createsFile = isRebuilt;
     access.submitDespiteDivergence(
-        () -> disk.exists(file),
+        () -> {
+          // The source counts as rebuilt only until its reseed, which precedes its first claim as
+          // the writer.
+          if (createsFile) {
+            AtomicFiles.replace(disk, file, ByteBuffer.allocate(0));
+          }
+          return disk.exists(file);
+        },
         exists -> {
           isPolling = false;
           if (exists) {

@@ -17,7 +17,6 @@ import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
 import io.crosscut.protocol.message.WriterProtocol.WriterHost;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
-import io.crosscut.protocol.topology.LostProofs;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange;
 import java.util.LinkedHashMap;
@@ -30,15 +29,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether this process is its source's one writer (rule 18). Only the writer ships frames,
- * changes the topology and unseals the source.
+ * The election of a source that places its own markers, whose other processes may be copies.
  *
  * <p>It repeats a cycle: the source thread compares the source with the witnesses' votes ({@link
  * SourceInspection}), the {@link CopyPolicy} rates the process, {@link WriterVoting} changes the
  * {@link ElectionState}, and the next claims go out. The coordinators' votes elect nobody, but they
  * report competitors and lost records while the link is down. See journal/one-writer.md.
  */
-public final class WriterElection {
+public final class WriterElection implements Election {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriterElection.class);
   private static final long CLAIM_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
@@ -80,7 +78,7 @@ public final class WriterElection {
     context.platform().loop().scheduleRepeatedly(CLAIM_INTERVAL_NANOS, this::renewClaims);
   }
 
-  /** Takes the source's entry in a newer topology; null if this agent must not back it up. */
+  @Override
   public void followSource(@Nullable SourceHistory source) {
     history = source;
     if (source == null) {
@@ -91,14 +89,17 @@ public final class WriterElection {
     renewClaims();
   }
 
+  @Override
+  public boolean runsGeneration() {
+    return true;
+  }
+
+  @Override
   public boolean isElected() {
     return voting.getState().isElected();
   }
 
-  /**
-   * Returns whether the coordinators may take this process for the writer. Unlike {@link
-   * #isElected}, this needs no topology on the standbys, which may depend on the result.
-   */
+  @Override
   public boolean representsSource() {
     return voting.representsSource();
   }
@@ -108,6 +109,7 @@ public final class WriterElection {
    * failing source delays the inspection that must follow new votes, and unsealing continues no
    * history.
    */
+  @Override
   public boolean mayUnseal() {
     return isElected()
         || (voting.getState() == ElectionState.LAPSED_WRITER
@@ -115,26 +117,33 @@ public final class WriterElection {
             && witnesses.hasStandbyQuorum(Ballot::isHeld));
   }
 
-  /** Returns whether this process can never become the writer. */
+  @Override
   public boolean isRefused() {
     return voting.getState() == ElectionState.REFUSED;
   }
 
-  /** Returns why another process keeps this one from being the writer, and the remedy. */
+  @Override
   public Optional<String> findRefusal() {
     return policy.findRefusal(voting.isOutranked());
   }
 
-  /** Returns the remedy for a competitor that waits to replace this writer. */
+  @Override
   public Optional<String> findWaitingReplacement() {
     return policy.findWaitingReplacement();
   }
 
+  @Override
   public List<RefusedCopy> listRefusedCopies() {
     return voting.getState().wasVerifiedAsWriter() ? findings.listRefusedCopies() : List.of();
   }
 
-  /** See {@link LossFindings#listChanges}. */
+  @Override
+  public @Nullable Boolean isSourceEmpty() {
+    SourceContent content = inspection == null ? null : inspection.content();
+    return content == null ? null : content.isEmpty();
+  }
+
+  @Override
   public List<TopologyChange> listChanges() {
     return history == null || inspection == null
         ? List.of()
@@ -142,10 +151,10 @@ public final class WriterElection {
   }
 
   /**
-   * Returns the last cut up to {@code savedEpoch} at which this diverged source is known to have
-   * been intact. A copy at another location may have run beside the last writer since any marker in
-   * its journal, unless it is an empty disk, which serves nothing.
+   * A copy at another location may have run beside the last writer since any marker in its journal,
+   * unless it is an empty disk, which serves nothing.
    */
+  @Override
   public long limitIntactEpoch(long savedEpoch) {
     SourceInspection result = requireNonNull(inspection);
     // A disk that has every marker may have placed the newest ones after its loss. Otherwise the
@@ -161,11 +170,9 @@ public final class WriterElection {
     return Math.min(savedEpoch, Math.min(tailEpoch, copyEpoch));
   }
 
-  /** Returns the ends of the earlier writers' logs that this source lacks. */
+  @Override
   public List<Proof> listLostTails() {
-    return requireNonNull(inspection).lostPredecessors().stream()
-        .map(lost -> LostProofs.createTailProof(lost.tail(), lost.savedEpoch(), lost.savedEpoch()))
-        .toList();
+    return requireNonNull(inspection).listLostTails();
   }
 
   private void renewClaims() {
@@ -320,6 +327,7 @@ public final class WriterElection {
                 policy.hasRunConcurrentlyWithWriter(),
                 findings.getUnreportedBreak(),
                 inspection.journalEnd(),
-                new WriterHost(process.macAddresses)));
+                new WriterHost(process.macAddresses),
+                null));
   }
 }

@@ -174,7 +174,7 @@ final class WriterVoting {
 
   /** Returns whether a running competitor in {@code ballot} outranks this process. */
   private boolean hasHigherRank(Ballot ballot, Priority ownPriority) {
-    CandidateRank ownRank = new CandidateRank(ownPriority, state.isElected(), process.id);
+    CandidateRank ownRank = new CandidateRank(0, ownPriority, state.isElected(), process.id);
     return ballot.listRunningCompetitors().stream()
         .anyMatch(competitor -> CandidateRank.of(competitor.candidate()).compareTo(ownRank) > 0);
   }

@@ -58,6 +58,10 @@ final class WriterWitnesses {
     listSenders().forEach((ballot, sender) -> sender.accept(claimFactory.apply(ballot)));
   }
 
+  boolean isAnyCoordinatorConnected() {
+    return coordinators.keySet().stream().anyMatch(ballot -> ballot.getVote().isPresent());
+  }
+
   /** Counts the granted votes of the coordinators that know the last writer. */
   long countInformedCoordinatorVotes() {
     return coordinators.keySet().stream()

@@ -2,10 +2,12 @@ package io.crosscut.agent.generation;
 
 import static io.crosscut.platform.Invariants.checkInvariant;
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
+import static java.util.Objects.requireNonNull;
 
 import io.crosscut.agent.divergence.CopyTracker;
-import io.crosscut.agent.election.WriterElection;
+import io.crosscut.agent.election.Election;
 import io.crosscut.agent.generation.GenerationState.Diverged;
+import io.crosscut.agent.generation.GenerationState.Following;
 import io.crosscut.agent.generation.GenerationState.Idle;
 import io.crosscut.agent.generation.GenerationState.NeedsSnapshot;
 import io.crosscut.agent.generation.GenerationState.OpeningSnapshot;
@@ -22,6 +24,7 @@ import io.crosscut.agent.source.SealController;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.agent.source.StreamAdmission;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.marker.MarkerJournal;
@@ -43,19 +46,23 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the generation that the topology names for the source, and replaces it if it cannot
  * continue. {@link GenerationState} lists the states and their transitions. Until the {@link
- * WriterElection} has elected this process, it sends no frame and requests no generation.
+ * Election} has elected this process, it sends no frame and requests no generation.
  */
 public final class GenerationController {
   private static final Logger LOGGER = LoggerFactory.getLogger(GenerationController.class);
 
   private final SourceContext context;
   private final ReplicaGroups groups;
-  private final WriterElection election;
+  private final Election election;
   private final SealController seal;
   private final StreamAdmission admission;
   private final MarkerWriter markerWriter;
   private final Consumer<TopologyChange> changeSender;
   private @Nullable SourceHistory history;
+
+  /** Ends the retries of a snapshot, which would compete with those of the new writer. */
+  private volatile boolean isReplaced;
+
   private GenerationState state = new Idle();
 
   /** The finding of the last {@link #prepareJournal}. */
@@ -64,7 +71,7 @@ public final class GenerationController {
   public GenerationController(
       SourceContext context,
       ReplicaGroups groups,
-      WriterElection election,
+      Election election,
       SealController seal,
       MarkerWriter markerWriter,
       Consumer<TopologyChange> changeSender) {
@@ -119,6 +126,7 @@ public final class GenerationController {
   /** Takes the next step, and repeats any request to the coordinators. Call it periodically. */
   public void advanceState() {
     SourceHistory source = history;
+    isReplaced = context.source().getClosure() != null && !election.runsGeneration();
     if (state instanceof Preparing || state instanceof OpeningSnapshot) {
       return;
     }
@@ -126,6 +134,9 @@ public final class GenerationController {
       transitionTo(new Refused());
     } else if (source == null) {
       transitionTo(new Idle());
+    } else if (!election.runsGeneration()) {
+      followWriter(source);
+      groups.closeUnusedGroups();
     } else {
       election.listChanges().forEach(changeSender);
       if (election.isElected()) {
@@ -156,6 +167,32 @@ public final class GenerationController {
     } else if (snapshot != null && next.getOwnedSnapshot() == null && !(next instanceof Running)) {
       OpenSnapshot.closeSnapshot(context.access(), snapshot.snapshot());
     }
+    if (next instanceof Following(long firstEpoch)) {
+      markerWriter.followGeneration(firstEpoch);
+    } else if (!(next instanceof Preparing || next instanceof Running)) {
+      markerWriter.followGeneration(0);
+    }
+  }
+
+  /**
+   * What this process has learned about the source may be outdated by the writer's work, such as a
+   * reseed. If it still applies, a later term finds it again.
+   */
+  private void followWriter(SourceHistory source) {
+    Following following = new Following(source.generations().getLast().firstEpoch());
+    if (!following.equals(state)) {
+      transitionTo(following);
+      context
+          .access()
+          .submitDespiteDivergence(
+              () -> {
+                context.access().clearDivergence();
+                requireNonNull(context.source().getClosure()).releaseWriterState();
+                return true;
+              },
+              _ -> {},
+              () -> {});
+    }
   }
 
   private void followHistory(SourceHistory source) {
@@ -184,6 +221,10 @@ public final class GenerationController {
           openSnapshot(source, Generation.Cause.EPOCHS_SKIPPED);
       case NeedsSnapshot needed when needed.firstEpoch() == generation.firstEpoch() ->
           openSnapshot(source, needed.cause());
+      case GenerationState _
+          when !generation.startsEmpty()
+              && markerWriter.isAwaitingMarkers(generation.firstEpoch()) ->
+          transitionTo(new Following(generation.firstEpoch()));
       case Running(RunningGeneration running)
           when running.getFirstEpoch() == generation.firstEpoch() ->
           continueGeneration(running, source);
@@ -318,7 +359,18 @@ public final class GenerationController {
     context
         .access()
         .submitDespiteDivergence(
-            () -> OpenSnapshot.open(context, id, needed.firstEpoch(), cause, markers),
+            () -> {
+              if (isReplaced) {
+                throw new SourceTrimmedException(
+                    "the seeding ends, because another agent is the writer");
+              }
+              return OpenSnapshot.open(
+                  context,
+                  id,
+                  needed.firstEpoch(),
+                  cause,
+                  isJournalOfLostHistory(source) ? null : markers);
+            },
             opened -> {
               LOGGER.warn(
                   "seeding a snapshot of about {} bytes of {}, and the log after it (cause: {}); no"
@@ -330,6 +382,15 @@ public final class GenerationController {
               advanceState();
             },
             () -> transitionTo(needed));
+  }
+
+  /** Runs on the source thread. Another agent of an external source may have accepted the loss. */
+  private boolean isJournalOfLostHistory(SourceHistory source) {
+    long generation = context.journal().getGeneration();
+    return context.source().getClosure() != null
+        && generation > 0
+        && source.breaks().stream()
+            .anyMatch(loss -> !loss.isFromCopy() && loss.generation() >= generation);
   }
 
   private List<NewestMarker> listNewestMarkers() {

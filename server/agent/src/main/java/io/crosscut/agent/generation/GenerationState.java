@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Idle             -> Preparing        the topology has a generation
  *                  -> NeedsSnapshot    an operator has requested a reseed
+ *                  -> Following        the journal lacks the generation of an external source
+ * Following        -> Preparing        this process is the writer, and has the committed markers
+ *                  -> NeedsSnapshot    it is the writer, and an operator has requested a reseed
  * Preparing        -> Running          the marker journal continues or starts the generation
  *                  -> NeedsSnapshot    it can do neither
  *                  -> Requesting       the source has failed; the snapshot stays open for a retry
@@ -27,11 +30,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link Preparing} and {@link OpeningSnapshot} wait for a task on the source thread, and only
  * its result ends them. {@link Refused} is terminal. Every other state can also go to {@link
- * Refused}, to {@link Diverged}, and to {@link Idle} if the topology assigns another source.
+ * Refused}, to {@link Diverged}, to {@link Following} if another agent is the writer, and to {@link
+ * Idle} if the topology assigns another source.
  */
 sealed interface GenerationState {
   /** The initial state. The agent places no marker. */
   record Idle() implements GenerationState {}
+
+  /** The agent of an external source only journals the committed markers of a generation. */
+  record Following(long firstEpoch) implements GenerationState {}
 
   /** The source thread prepares the marker journal, with {@code seed} as the base if present. */
   record Preparing(@Nullable OpenSnapshot seed) implements GenerationState {}
@@ -55,9 +62,13 @@ sealed interface GenerationState {
 
   /** Returns whether the class comment lists the transition from this state to {@code next}. */
   default boolean canTransitionTo(GenerationState next) {
-    boolean stops = next instanceof Idle || next instanceof Diverged || next instanceof Refused;
+    boolean stops =
+        next instanceof Idle
+            || next instanceof Following
+            || next instanceof Diverged
+            || next instanceof Refused;
     return switch (this) {
-      case Idle _, Running _, Diverged _ ->
+      case Idle _, Following _, Running _, Diverged _ ->
           stops || next instanceof Preparing || next instanceof NeedsSnapshot;
       case Preparing _ ->
           next instanceof Running

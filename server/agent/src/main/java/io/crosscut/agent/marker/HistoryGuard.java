@@ -23,10 +23,16 @@ public final class HistoryGuard {
   }
 
   /**
-   * Verifies that a marker that a standby has seen is in the journal and still valid in the log.
+   * Verifies that a marker that a standby has seen is in the journal and still valid in the log. An
+   * external source's server is not asked: its cursor compares each marker that it reaches, and
+   * {@link #verifyNoBreak} the newest.
    */
   public void verifyMarker(long epoch, long markerHash) throws IOException {
     if (epoch > journal.getLastEpoch()) {
+      if (source.getClosure() != null) {
+        // The coordinators supply the marker, and close no epoch twice.
+        return;
+      }
       throw createJournalError(
           epoch,
           "the backup knows marker "
@@ -40,7 +46,9 @@ public final class HistoryGuard {
         throw createJournalError(
             epoch, "marker " + epoch + " in the journal differs from the backup's");
       }
-      verifyUnlessTrimmed(entry);
+      if (source.getClosure() == null) {
+        verifyUnlessTrimmed(entry);
+      }
     }
   }
 
@@ -102,10 +110,12 @@ public final class HistoryGuard {
 
   /**
    * Returns whether the journal is lost, but the service's {@code placedEpoch} still covers marker
-   * {@code epoch}. After a rollback of the host, both would be older.
+   * {@code epoch}. After a rollback of the host, both would be older. The journal of an external
+   * source is only a cache.
    */
   private boolean hasLostOnlyJournal(long epoch) throws IOException {
-    return isJournalLost() && epoch <= source.readMarkerProgress().placedEpoch();
+    return source.getClosure() != null
+        || (isJournalLost() && epoch <= source.readMarkerProgress().placedEpoch());
   }
 
   private IOException createJournalError(long epoch, String mismatch) throws IOException {

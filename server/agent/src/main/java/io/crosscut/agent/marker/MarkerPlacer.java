@@ -10,6 +10,7 @@ import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.Platform;
+import io.crosscut.protocol.CutTrace;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.protocol.message.EpochRecord;
@@ -33,6 +34,7 @@ public final class MarkerPlacer implements MarkerWriter {
   private static final long MAX_POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(24);
 
   private final Platform platform;
+  private final String sourceName;
   private final long epochIntervalNanos;
   private final FreshnessProof proof = new FreshnessProof();
   private final SourceAccess access;
@@ -65,6 +67,7 @@ public final class MarkerPlacer implements MarkerWriter {
       Runnable pollListener,
       Runnable failureListener) {
     platform = context.platform();
+    sourceName = context.getSourceName();
     access = context.access();
     source = context.source();
     journal = context.journal();
@@ -109,6 +112,7 @@ public final class MarkerPlacer implements MarkerWriter {
 
   @Override
   public void acceptRecords(List<EpochRecord> records) {
+    CutTrace.recordStage(CutTrace.Stage.ANNOUNCED, sourceName, records.getLast().epoch() - 1);
     pendingRecords.addRecords(records, markerEpoch);
     announcedAtNanos = platform.clock().getMonotonicNanos();
     proof.recordAnnouncement(records.getLast(), announcedAtNanos);
@@ -236,6 +240,7 @@ public final class MarkerPlacer implements MarkerWriter {
         journal.getLastEpoch() + 1,
         lastEpoch);
     journal.append(entries);
+    CutTrace.recordStage(CutTrace.Stage.JOURNALED, sourceName, lastEpoch);
     // The empty range records at the source that the journal has reached lastEpoch.
     source.placeMarkers(lastEpoch + 1, lastEpoch, requireNonNull(journal.getLastEntry()).marker());
     progress.sourceSavedEpoch = savedEpoch;

@@ -2,7 +2,6 @@ package io.crosscut.agent.seeding;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.crosscut.agent.shipping.BackgroundLimit;
 import io.crosscut.agent.shipping.FrameSender;
 import io.crosscut.agent.shipping.ReplicaGroup;
 import io.crosscut.agent.shipping.SendWindow;
@@ -34,7 +33,6 @@ public final class Seeder implements StandbyLink.Listener {
    */
   private static final long MAX_QUEUEING_NANOS = MILLISECONDS.toNanos(80);
 
-  private final BackgroundLimit limit = new BackgroundLimit(MAX_QUEUEING_NANOS);
   private final SourceAccess access;
   private final SequenceId base;
   private final SourceSnapshot snapshot;
@@ -60,7 +58,7 @@ public final class Seeder implements StandbyLink.Listener {
     estimatedBytes = opened.estimatedBytes();
 
     this.group = group;
-    sender = new FrameSender(context, group);
+    sender = new FrameSender(context, group, MAX_QUEUEING_NANOS);
     reader = new SnapshotReader(access.getSnapshotThreads(), base, opened, sender::pollSource);
     group.getLinks().forEach(link -> link.setListener(this));
     session =
@@ -103,10 +101,6 @@ public final class Seeder implements StandbyLink.Listener {
     group.getLinks().stream()
         .filter(link -> link.getAcknowledgement().isEmpty())
         .forEach(link -> link.sendControlMessage(new SubscribeBase(base)));
-    limit.updateLimit(
-        FrameSender.INTERVAL_NANOS,
-        group.findLoadedRoundTripNanos(),
-        sender.getWindow().getByteCount());
     sender.runTimers();
     reader.readAhead();
   }
@@ -130,8 +124,10 @@ public final class Seeder implements StandbyLink.Listener {
 
   /** Part 0 stands for uploads, which belong to the deltas. */
   private long getWindowLimit(long part) {
-    return part == 0 || !group.hasUncongestedQuorum()
+    return part == 0
         ? 0
-        : Math.clamp(limit.getLimitBytes(), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        : Math.min(
+            sender.getForegroundLimitBytes(),
+            Math.clamp(sender.getBackgroundLimitBytes(), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES));
   }
 }

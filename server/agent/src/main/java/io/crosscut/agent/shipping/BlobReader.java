@@ -1,8 +1,11 @@
 package io.crosscut.agent.shipping;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.connector.source.StagedUploads;
 import io.crosscut.connector.source.UploadListing;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.protocol.frame.BlobExtent;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class BlobReader {
   /** {@code frames} is empty if there is {@code damage}, or if the blob is still being hashed. */
   record Result(List<Frame> frames, @Nullable String damage) {}
+
+  /** {@code stagedUploads} are the listed uploads of a {@link StagedUploads}, once all are read. */
+  record UploadChunks(List<Frame> frames, List<BlobExtent> stagedUploads) {}
 
   static final int MAX_CHUNKS_PER_READ = 4;
 
@@ -80,12 +86,28 @@ final class BlobReader {
     }
   }
 
-  /** Reads the next full chunks of uploads in progress; none if all written chunks were read. */
-  List<Frame> readUploadedChunks() throws IOException {
+  /**
+   * Reads the next full chunks of uploads in progress; none if all written chunks were read.
+   *
+   * @param isStoredByUpload for earlier {@link UploadChunks#stagedUploads}. One that two standbys
+   *     do not have is read again
+   */
+  UploadChunks readUploadedChunks(Map<UUID, Boolean> isStoredByUpload) throws IOException {
+    StagedUploads staging = source.getStagedUploads();
+    isStoredByUpload.forEach(
+        (blobId, isStored) -> {
+          if (isStored) {
+            requireNonNull(staging).recordStoredUpload(blobId);
+          } else {
+            nextChunkIndexes.remove(blobId);
+          }
+        });
     List<Frame> frames = new ArrayList<>();
+    List<BlobExtent> uploads = new ArrayList<>();
     Map<UUID, Integer> updatedIndexes = new HashMap<>();
     for (UploadListing.Upload upload : source.listUploads()) {
       BlobExtent written = new BlobExtent(upload.blobId(), upload.writtenBytes());
+      uploads.add(written);
       int index = nextChunkIndexes.getOrDefault(upload.blobId(), 0);
       for (int limit = index + MAX_CHUNKS_PER_READ - frames.size();
           index < limit && written.getChunkBytes(index) == Frames.TARGET_BYTES;
@@ -99,7 +121,7 @@ final class BlobReader {
       updatedIndexes.put(upload.blobId(), index);
     }
     nextChunkIndexes = updatedIndexes;
-    return frames;
+    return new UploadChunks(frames, staging != null && frames.isEmpty() ? uploads : List.of());
   }
 
   private List<Frame> readVerifiedChunks(BlobReference blob, List<Integer> indexes)

@@ -35,6 +35,16 @@ public final class ClusterProgress {
   /** The sessions' lists that are not empty. For the event loop only. */
   public final Set<DamagedBlobs> damagedBlobs = new LinkedHashSet<>();
 
+  /** The newest delta that two standbys have. */
+  public volatile long shippedEpoch;
+
+  /**
+   * A new writer of an external source ships nothing before the coordinators have committed a
+   * marker that continues its journal. The journal could have markers of a lost Raft log. For the
+   * event loop only.
+   */
+  public boolean isJournalUnconfirmed;
+
   /** The newest announced cut that has this log's marker. */
   public volatile long shippedSavedEpoch;
 

@@ -3,6 +3,7 @@ package io.crosscut.agent.shipping;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.agent.source.SourceContext;
+import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one session at a time through a send window to the standbys. */
@@ -10,20 +11,24 @@ public final class FrameSender {
   public static final long INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   private static final long SATURATION_NANOS = MILLISECONDS.toNanos(400);
-  private static final long MAX_QUEUEING_NANOS = MILLISECONDS.toNanos(500);
+
+  /**
+   * Exceeds the round trip, so that the nodes still have frames to forward when the window grows.
+   */
+  private static final long FORWARDING_TOLERANCE_NANOS = MILLISECONDS.toNanos(400);
 
   private final ReplicaGroup group;
   private final SendWindow window;
-  private final BackgroundLimit backgroundLimit = new BackgroundLimit();
-
-  /** Detects a queue on the link alone; {@link #backgroundLimit} also counts that of forwarding. */
-  private final BackgroundLimit linkQueueDetector = new BackgroundLimit();
-
+  private final WindowLimit foregroundLimit =
+      new WindowLimit(FORWARDING_TOLERANCE_NANOS, SendWindow.MAX_BYTES);
+  private final WindowLimit backgroundLimit;
   private final ClusterProgress progress;
   private @Nullable ShippingSession session;
   private long queueingNanos;
 
-  public FrameSender(SourceContext context, ReplicaGroup group) {
+  /** Traffic that no cut is waiting for yields to a queue of {@code backgroundToleranceNanos}. */
+  public FrameSender(SourceContext context, ReplicaGroup group, long backgroundToleranceNanos) {
+    backgroundLimit = new WindowLimit(backgroundToleranceNanos, 0);
     this.group = group;
     progress = context.progress();
     window = new SendWindow(context.platform().clock(), group, progress);
@@ -33,8 +38,20 @@ public final class FrameSender {
     return window;
   }
 
+  /**
+   * Returns the window's size for the oldest epochs, which no other traffic may exceed: what two
+   * standbys grant, and can forward.
+   */
+  public long getForegroundLimitBytes() {
+    return group.hasUncongestedQuorum()
+        ? Math.min(
+            group.findQuorumValue(Acknowledgement::windowBytes).orElse(0),
+            Math.max(1, foregroundLimit.getLimitBytes()))
+        : 0;
+  }
+
   /** Returns the window's size for traffic that no cut is waiting for. */
-  long getBackgroundLimitBytes() {
+  public long getBackgroundLimitBytes() {
     return backgroundLimit.getLimitBytes();
   }
 
@@ -77,7 +94,7 @@ public final class FrameSender {
   }
 
   public void handleAcknowledgement() {
-    window.releaseReplicatedFrames();
+    window.checkFrames();
     sendFrames();
   }
 
@@ -90,19 +107,21 @@ public final class FrameSender {
 
   /** Call this every {@link #INTERVAL_NANOS}. */
   public void runTimers() {
-    group.updateUnresponsiveTimes(INTERVAL_NANOS);
-    backgroundLimit.updateLimit(
-        INTERVAL_NANOS, group.findLoadedRoundTripNanos(), window.getByteCount());
-    linkQueueDetector.updateLimit(INTERVAL_NANOS, group.findRoundTripNanos(), 0);
-    group.updateLinkLoad(INTERVAL_NANOS, linkQueueDetector.isQueueing(), progress.hasLongBacklog);
-    group.getLinks().forEach(StandbyLink::refreshRoundTrip);
-    boolean queueing = backgroundLimit.isQueueing() || !window.hasCapacity(SendWindow.MAX_BYTES);
+    group.runTimers(INTERVAL_NANOS);
+    long delayNanos = group.findQueueingNanos();
+    foregroundLimit.updateLimit(
+        INTERVAL_NANOS, group.findForwardingQueueingNanos(), window.getByteCount());
+    if (group.findRoundTripNanos() > 0) {
+      backgroundLimit.updateLimit(INTERVAL_NANOS, delayNanos, window.getByteCount());
+    }
+    boolean queueing =
+        delayNanos > WindowLimit.EMPTY_QUEUE_NANOS || !window.hasCapacity(SendWindow.MAX_BYTES);
     long stepNanos = session != null && session.isReading() ? -INTERVAL_NANOS : INTERVAL_NANOS;
     queueingNanos =
         queueing && group.hasUncongestedQuorum()
-            ? Math.clamp(queueingNanos + stepNanos, 0, MAX_QUEUEING_NANOS)
+            ? Math.clamp(queueingNanos + stepNanos, 0, SATURATION_NANOS * 5 / 4)
             : 0;
-    window.requeueLostFrames(INTERVAL_NANOS);
+    window.advanceLossTimeouts(INTERVAL_NANOS);
     sendFrames();
   }
 }

@@ -1,7 +1,7 @@
 package io.crosscut.agent.shipping;
 
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.crosscut.agent.election.AgentProcess;
 import io.crosscut.platform.Message;
@@ -15,13 +15,14 @@ import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.session.StripeSelector;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The three standbys as one destination: what two of them have, and where the next frame goes. */
@@ -29,27 +30,14 @@ public final class ReplicaGroup {
   /** A connection and the node that it leads to. */
   record Route(StandbyLink link, Dialer dialer) {}
 
-  private static final long RECENT_ACKNOWLEDGEMENT_NANOS = MILLISECONDS.toNanos(40);
-  private static final long UNRESPONSIVE_THRESHOLD_NANOS = MILLISECONDS.toNanos(80);
-
-  /** Smaller delays are explained by the intervals of acknowledgements and timers. */
-  private static final long SLOW_NODE_MARGIN_NANOS = MILLISECONDS.toNanos(60);
-
-  /**
-   * On a saturated link every node is often overtaken, and leaving one out would idle its
-   * connections.
-   */
-  private static final long BACKLOG_SLOW_NODE_MARGIN_NANOS = MILLISECONDS.toNanos(400);
-
-  /** Exceeds the round trip, so that a node still has frames to forward when sending resumes. */
-  private static final long MAX_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(150);
-
-  private static final long MIN_SPARE_CAPACITY_NANOS = MILLISECONDS.toNanos(200);
+  /** The lowest round trip of this and the previous period counts as that of an empty queue. */
+  private static final long BASE_PERIOD_NANOS = MINUTES.toNanos(2);
 
   private final List<StandbyLink> links;
   private final StripeSelector<Route> routeSelector;
-  private boolean hasLongBacklog;
-  private long spareCapacityNanos;
+  private long previousBaseNanos = Long.MAX_VALUE;
+  private long currentBaseNanos = Long.MAX_VALUE;
+  private long basePeriodNanos;
 
   ReplicaGroup(List<StandbyLink> links) {
     this.links = links;
@@ -131,23 +119,23 @@ public final class ReplicaGroup {
   }
 
   /**
-   * Updates each node's unresponsive time and recent delay, {@code elapsedNanos} after the last
-   * call.
+   * Updates the unresponsive times and the round trips, {@code elapsedNanos} after the last call.
    */
-  void updateUnresponsiveTimes(long elapsedNanos) {
-    if (links.stream().anyMatch(link -> link.hasAcknowledgedWithin(RECENT_ACKNOWLEDGEMENT_NANOS))) {
+  void runTimers(long elapsedNanos) {
+    if (links.stream().anyMatch(link -> link.hasAcknowledgedWithin(2 * elapsedNanos))) {
       links.forEach(link -> link.addUnresponsiveTime(elapsedNanos));
     }
-    long bestRoundTripNanos = findRoundTripNanos();
-    links.forEach(link -> link.updateRecentDelay(elapsedNanos, bestRoundTripNanos));
-  }
-
-  static boolean isUnresponsive(StandbyLink link) {
-    return link.isUnresponsiveFor(UNRESPONSIVE_THRESHOLD_NANOS);
-  }
-
-  boolean hasUnresponsiveNode() {
-    return links.stream().anyMatch(ReplicaGroup::isUnresponsive);
+    links.forEach(StandbyLink::refreshRoundTrip);
+    long roundTripNanos = findRoundTripNanos();
+    if (roundTripNanos > 0) {
+      basePeriodNanos += elapsedNanos;
+      if (basePeriodNanos > BASE_PERIOD_NANOS) {
+        basePeriodNanos = 0;
+        previousBaseNanos = currentBaseNanos;
+        currentBaseNanos = roundTripNanos;
+      }
+      currentBaseNanos = Math.min(currentBaseNanos, roundTripNanos);
+    }
   }
 
   int countCopies(long epoch, FrameSetId set, int index) {
@@ -162,18 +150,30 @@ public final class ReplicaGroup {
    * Returns the epoch up to which two nodes have every delta; empty if fewer than two have
    * acknowledged.
    */
-  OptionalLong findReplicatedEpoch() {
+  public OptionalLong findReplicatedEpoch() {
     return findQuorumValue(ack -> ack.inventory().getCompleteThrough());
   }
 
+  /** Returns the epoch up to which any one node has every delta. */
+  public long findNewestCompleteEpoch() {
+    return links.stream()
+        .mapToLong(link -> link.getInventory().getCompleteThrough())
+        .max()
+        .orElseThrow();
+  }
+
   /** Returns the newest cut that is in the watermarks of two nodes, or 0. */
-  long findAnnouncedEpoch() {
+  public long findAnnouncedEpoch() {
     return findQuorumValue(Acknowledgement::savedEpoch).orElse(0);
   }
 
   /** Returns the greatest value that two nodes reach; empty if fewer than two have acknowledged. */
   public OptionalLong findQuorumValue(ToLongFunction<Acknowledgement> valueOfNode) {
-    long[] values = listAcknowledgements().stream().mapToLong(valueOfNode).sorted().toArray();
+    return findQuorumValue(listAcknowledgements().stream().mapToLong(valueOfNode));
+  }
+
+  private static OptionalLong findQuorumValue(LongStream valuesOfNodes) {
+    long[] values = valuesOfNodes.sorted().toArray();
     return values.length < QUORUM
         ? OptionalLong.empty()
         : OptionalLong.of(values[values.length - QUORUM]);
@@ -184,12 +184,7 @@ public final class ReplicaGroup {
    * be dropped, and their retransmission and repair would add to the overload.
    */
   public boolean hasUncongestedQuorum() {
-    return links.stream()
-            .filter(link -> !isUnresponsive(link))
-            .flatMap(link -> link.getAcknowledgement().stream())
-            .filter(ack -> !ack.diskCongested())
-            .count()
-        >= QUORUM;
+    return streamCurrentAcknowledgements().filter(ack -> !ack.diskCongested()).count() >= QUORUM;
   }
 
   /** Returns the most agents that any node sees competing for it, and at least 1. */
@@ -201,9 +196,7 @@ public final class ReplicaGroup {
 
   /** Returns the oldest epoch that another agent is sending, by the best informed working node. */
   long findOldestSendingEpoch() {
-    return links.stream()
-        .filter(link -> !isUnresponsive(link))
-        .flatMap(link -> link.getAcknowledgement().stream())
+    return streamCurrentAcknowledgements()
         .mapToLong(Acknowledgement::oldestSendingEpoch)
         .max()
         .orElse(Long.MAX_VALUE);
@@ -212,48 +205,81 @@ public final class ReplicaGroup {
   /** Returns the shortest current round trip to a working node, or 0 if none is known. */
   public long findRoundTripNanos() {
     return links.stream()
-        .filter(link -> !isUnresponsive(link))
+        .filter(StandbyLink::isResponsive)
         .mapToLong(StandbyLink::getRoundTripNanos)
         .filter(nanos -> nanos > 0)
         .min()
         .orElse(0);
   }
 
-  /** Adds the longest forwarding queue to the round trip, because either can be the bottleneck. */
-  public long findLoadedRoundTripNanos() {
-    long roundTripNanos = findRoundTripNanos();
-    long forwardingNanos =
-        links.stream().mapToLong(StandbyLink::getForwardingDelayNanos).max().orElseThrow();
-    return roundTripNanos > 0 && forwardingNanos >= SLOW_NODE_MARGIN_NANOS
-        ? roundTripNanos + forwardingNanos
-        : roundTripNanos;
+  /** Returns the round trip of the link without a queue, or 0 if none is known. */
+  long getBaseRoundTripNanos() {
+    return currentBaseNanos == Long.MAX_VALUE ? 0 : Math.min(previousBaseNanos, currentBaseNanos);
+  }
+
+  /** Returns the time for which this agent's frames, or the oldest epoch's, queue on the link. */
+  long findLinkQueueingNanos() {
+    return Math.max(
+        findRoundTripNanos() - getBaseRoundTripNanos(),
+        findCurrentQuorumValue(Acknowledgement::linkQueueingNanos));
+  }
+
+  /** Returns the time for which frames queue on the link and between the nodes. */
+  long findQueueingNanos() {
+    // Forwarding has a delay of its own, and the standbys' disks and event loops add jitter to it.
+    return findLinkQueueingNanos()
+        + Math.max(0, findForwardingQueueingNanos() - 5 * WindowLimit.EMPTY_QUEUE_NANOS);
+  }
+
+  /** Returns the delay of forwarding, unless direct frames bypass it. */
+  long findForwardingQueueingNanos() {
+    return needsDirectFrames() ? 0 : findCurrentQuorumValue(Acknowledgement::forwardingDelayNanos);
+  }
+
+  /** Returns the time from the arrival of a frame at {@code link} until two nodes store it. */
+  long findReplicationDelayNanos(StandbyLink link) {
+    return link.getAcknowledgement().map(Acknowledgement::forwardingDelayNanos).orElse(0L)
+        + findCurrentQuorumValue(Acknowledgement::writeDelayNanos);
+  }
+
+  /** Returns the time that any agent's frame needs from its arrival until two nodes store it. */
+  public long findStorageDelayNanos() {
+    return findCurrentQuorumValue(ack -> ack.forwardingDelayNanos() + ack.writeDelayNanos());
+  }
+
+  boolean hasFailedNode() {
+    return links.stream().anyMatch(link -> link.hasFailed(0));
   }
 
   /**
-   * Returns an idle connection to a node that {@code isMissingFrame}. The slowest node is left out,
-   * so that the other two get every frame without it. A frame that no node has waits while the
-   * remaining nodes are behind with forwarding or storing. A retransmission avoids {@code
-   * previousLink} if another node remains.
+   * Returns whether a failure permits second copies (rule 7), and the link has capacity for them.
+   */
+  boolean needsDirectFrames() {
+    return streamCurrentAcknowledgements().filter(Acknowledgement::requestsDirectFrames).count()
+            >= QUORUM
+        && hasSpareCapacity();
+  }
+
+  boolean hasSpareCapacity() {
+    return findLinkQueueingNanos() <= WindowLimit.EMPTY_QUEUE_NANOS;
+  }
+
+  /** Returns whether the other two nodes are a faster route for new frames than {@code link}. */
+  boolean isLeftOut(StandbyLink link) {
+    List<StandbyLink> preferred = listPreferredLinks();
+    return !preferred.contains(link) && !preferred.isEmpty();
+  }
+
+  /**
+   * Returns an idle connection to a preferred node that {@code isMissingFrame}. A frame that no
+   * node has waits while their disks are congested. A retransmission avoids {@code previousLink} if
+   * another node remains.
    */
   Optional<Route> selectRoute(
       int frameBytes, Predicate<StandbyLink> isMissingFrame, @Nullable StandbyLink previousLink) {
-    List<StandbyLink> candidates = new ArrayList<>(links);
-    candidates.removeIf(
-        link ->
-            isUnresponsive(link)
-                || !link.isWritable()
-                || link.getDataDialers().stream().noneMatch(Dialer::isConnected));
-    Optional<StandbyLink> slowLink = candidates.size() > QUORUM ? findSlowLink() : Optional.empty();
-    boolean stored = candidates.removeIf(isMissingFrame.negate());
-    if (candidates.size() > 1) {
-      slowLink.ifPresent(candidates::remove);
-    }
-    if (!stored) {
-      candidates.removeIf(
-          link ->
-              (link.getForwardingDelayNanos() > MAX_FORWARDING_DELAY_NANOS
-                      && !needsDirectFrames(link))
-                  || link.getAcknowledgement().orElseThrow().diskCongested());
+    List<StandbyLink> candidates = listPreferredLinks();
+    if (!candidates.removeIf(isMissingFrame.negate())) {
+      candidates.removeIf(link -> link.getAcknowledgement().orElseThrow().diskCongested());
     }
     if (candidates.size() > 1) {
       candidates.remove(previousLink);
@@ -261,56 +287,54 @@ public final class ReplicaGroup {
     return routeSelector.selectStripe(frameBytes, route -> candidates.contains(route.link()));
   }
 
-  /**
-   * Returns an idle connection to each working node but {@code first}; none if one of those nodes
-   * has none.
-   */
-  List<Dialer> selectOtherConnections(int frameBytes, StandbyLink first) {
-    List<Dialer> dialers = new ArrayList<>();
-    for (StandbyLink link : links) {
-      if (!link.equals(first) && !isUnresponsive(link)) {
-        Optional<Dialer> selected = link.selectDataConnection(frameBytes);
-        if (selected.isEmpty() || !link.isWritable()) {
-          return List.of();
-        }
-        dialers.add(selected.get());
-      }
+  /** Returns the nodes that take frames. If all three do, a slow one is left out. */
+  private List<StandbyLink> listPreferredLinks() {
+    List<StandbyLink> usable = new ArrayList<>(links);
+    usable.removeIf(
+        link ->
+            !link.isResponsive()
+                || !link.isWritable()
+                || link.getDataDialers().stream().noneMatch(Dialer::isConnected));
+    if (usable.size() > QUORUM) {
+      findSlowLink().ifPresent(usable::remove);
     }
-    return dialers;
-  }
-
-  /** Records the load of the link, {@code elapsedNanos} after the last call. */
-  void updateLinkLoad(long elapsedNanos, boolean queueing, boolean longBacklog) {
-    hasLongBacklog = longBacklog;
-    spareCapacityNanos = queueing || longBacklog ? 0 : spareCapacityNanos + elapsedNanos;
-  }
-
-  /** Returns whether {@code link} requests direct frames, and the link has capacity for them. */
-  boolean needsDirectFrames(StandbyLink link) {
-    return link.requestsDirectFrames() && spareCapacityNanos >= MIN_SPARE_CAPACITY_NANOS;
+    return usable;
   }
 
   /**
-   * Returns the slow receiver that is furthest behind, because cuts then need both other nodes.
-   * Without one, returns a failed node, or else the first slow one of the two slowest. A slow
-   * connection delays both of its nodes, and all agents must leave out the same one. See
-   * journal/direct-frames.md.
+   * Returns a node with a congested disk, or else the one that two standbys name, or else the last
+   * one with an overtaken frame. That evidence is too weak while all capacity is needed.
    */
   private Optional<StandbyLink> findSlowLink() {
-    long marginNanos = hasLongBacklog ? BACKLOG_SLOW_NODE_MARGIN_NANOS : SLOW_NODE_MARGIN_NANOS;
-    List<StandbyLink> slowReceivers =
-        links.stream().filter(link -> link.getReceivingDelayNanos() > marginNanos).toList();
-    if (!slowReceivers.isEmpty()) {
-      return slowReceivers.stream()
-          .min(Comparator.comparingLong(link -> link.getInventory().getCompleteThrough()));
-    }
-    Comparator<StandbyLink> byDelay = Comparator.comparingLong(StandbyLink::getRecentDelayNanos);
-    StandbyLink fastest = Collections.min(links, byDelay);
-    StandbyLink slowest = Collections.max(links, byDelay);
-    return slowest.hasFailedRecently()
-        ? Optional.of(slowest)
-        : links.stream()
-            .filter(link -> !link.equals(fastest) && link.getRecentDelayNanos() > marginNanos)
-            .findFirst();
+    return links.stream()
+        .filter(link -> link.getAcknowledgement().orElseThrow().diskCongested())
+        .findFirst()
+        .or(() -> links.stream().filter(this::isNamedSlow).findFirst())
+        .or(
+            () ->
+                links.stream()
+                    .filter(
+                        link ->
+                            link.getSuspicionNanos() > 0
+                                && findQueueingNanos() <= WindowLimit.EMPTY_QUEUE_NANOS)
+                    .max(Comparator.comparingLong(StandbyLink::getSuspicionNanos)));
+  }
+
+  private boolean isNamedSlow(StandbyLink link) {
+    return streamCurrentAcknowledgements()
+            .filter(ack -> ack.slowNode().equals(link.getName()))
+            .count()
+        >= QUORUM;
+  }
+
+  /** Returns the greatest value that two responsive nodes reach, or else 0. */
+  private long findCurrentQuorumValue(ToLongFunction<Acknowledgement> valueOfNode) {
+    return findQuorumValue(streamCurrentAcknowledgements().mapToLong(valueOfNode)).orElse(0);
+  }
+
+  private Stream<Acknowledgement> streamCurrentAcknowledgements() {
+    return links.stream()
+        .filter(StandbyLink::isResponsive)
+        .flatMap(link -> link.getAcknowledgement().stream());
   }
 }

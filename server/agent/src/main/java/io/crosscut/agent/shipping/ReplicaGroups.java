@@ -37,6 +37,7 @@ public final class ReplicaGroups {
   private final Map<Integer, ReplicaGroup> groups = new TreeMap<>();
   private Map<Integer, List<StandbyConfig>> standbysByGroup = Map.of();
   private int configuredGroup;
+  private boolean hasOtherAgents;
   private @Nullable SourceHistory source;
 
   public ReplicaGroups(
@@ -62,7 +63,13 @@ public final class ReplicaGroups {
         StandbyConfig.indexByGroup(
             config.standbys().stream().sorted(Comparator.comparing(StandbyConfig::name)).toList());
     configuredGroup = config.getAgent(hello.name()).getGroup();
+    hasOtherAgents = config.listAgentsOf(config.getAgent(hello.name()).source()).size() > 1;
     var _ = getGroup(configuredGroup);
+  }
+
+  /** Returns whether the newest configuration has further agents of this agent's source. */
+  public boolean hasOtherAgents() {
+    return hasOtherAgents;
   }
 
   public AgentProcess getProcess() {

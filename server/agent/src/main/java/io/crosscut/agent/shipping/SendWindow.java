@@ -5,60 +5,38 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.agent.shipping.ReplicaGroup.Route;
-import io.crosscut.agent.shipping.ThirdCopyTracker.SentFrame;
 import io.crosscut.platform.Clock;
-import io.crosscut.platform.Message;
 import io.crosscut.protocol.frame.FrameSetId;
-import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
+import io.crosscut.protocol.frame.Frames;
 import io.crosscut.protocol.message.ShippingProtocol.DirectFrame;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.session.Dialer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The frames that two standbys do not have yet. Each crosses the link once, unless its node becomes
- * unresponsive or stops forwarding, its connection closes, or frames sent much later are
- * acknowledged first. There is no plain timeout, because a congested link would then carry
- * everything twice. Overload also reorders frames, so early retransmissions have a budget, and a
- * long backlog gets none.
+ * The frames that two standbys do not have yet. Each is sent to one node, which forwards it. A
+ * frame is sent again if it is lost, or as a hedge if it is late and another route would be faster.
+ * A late frame alone is no reason, because a congested link would then carry everything twice. See
+ * journal/send-path.md.
  */
 public final class SendWindow {
   public static final long MAX_BYTES = 64 << 20;
 
   private static final int MAX_FRAME_COUNT = 2048;
-  private static final long REORDERING_MARGIN_NANOS = MILLISECONDS.toNanos(200);
 
-  /** Bounds the margin plus two round trips, which a queue at a slow node makes very long. */
-  private static final long MAX_REORDERING_NANOS = MILLISECONDS.toNanos(400);
+  /** A frame is overtaken once a node that lacks it has one that was sent this much later. */
+  private static final long MIN_REORDERING_NANOS = MILLISECONDS.toNanos(30);
 
-  private static final long FORWARDING_MARGIN_NANOS = MILLISECONDS.toNanos(80);
-  private static final long LOW_LATENCY_MARGIN_NANOS = MILLISECONDS.toNanos(100);
-
-  /** After this delay a frame is sent again whatever the budget. It doubles with each attempt. */
+  /** A frame is lost if it takes this much longer than the queues on its route explain. */
   private static final long LOSS_TIMEOUT_NANOS = SECONDS.toNanos(1);
 
-  private static final int MAX_BACKOFF_SHIFT = 4;
-
-  /**
-   * A node can drop a frame and recover between two acknowledgements. At the end of a base no later
-   * frame follows to detect that loss, so a window of at most this size has a timeout, like TCP's
-   * tail loss probe.
-   */
-  private static final long MAX_TAIL_BYTES = 512 << 10;
-
-  private static final long READ_IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
-  private static final long MAX_BUDGET_BYTES = 28 << 20;
-
-  /** The part of the budget that only a node's failure may use: one node's share of the window. */
-  private static final long RESERVED_BUDGET_BYTES = 24 << 20;
-
-  private static final int SENT_BYTES_PER_BUDGET_BYTE = 50;
+  /** The budget for hedges grows by one byte for this many bytes of payload (rule 7). */
+  private static final int PAYLOAD_BYTES_PER_HEDGE_BYTE = 25;
 
   private record FrameKey(FrameSetId set, int index) {}
 
@@ -68,18 +46,13 @@ public final class SendWindow {
     @Nullable Route route;
     @Nullable StandbyLink lastLink;
     int sendCount;
-
-    /** Excludes the attempts that ended because their connection or node failed. */
-    int backoffCount;
-
+    int timeoutCount;
     long sentAtNanos;
-    long singleCopyNanos;
 
-    /**
-     * Its node was congested after it was sent. It can count as lost before any later frame is
-     * acknowledged.
-     */
-    boolean mayBeDropped;
+    /** The value of {@link #uncongestedNanos} at {@link #sentAtNanos}. */
+    long sentAtUncongestedNanos;
+
+    boolean hasLatencySample;
 
     PendingFrame(Frame frame, long epoch) {
       this.frame = frame;
@@ -90,10 +63,10 @@ public final class SendWindow {
       return link.hasFrame(epoch, frame.set(), frame.index());
     }
 
-    /** Returns whether the node has this manifest, and waits for a peer to witness it. */
-    boolean isUnwitnessedAt(StandbyLink link) {
-      return frame.set().kind() == FrameSetId.Kind.MANIFEST
-          && link.getAcknowledgement()
+    /** Returns whether the node stores this frame, or waits for a peer to witness its marker. */
+    boolean hasArrivedAt(StandbyLink link) {
+      return isStoredBy(link)
+          || link.getAcknowledgement()
               .filter(ack -> ack.unwitnessedManifests().contains(frame.set()))
               .isPresent();
     }
@@ -102,22 +75,23 @@ public final class SendWindow {
   private final Clock clock;
   private final ReplicaGroup group;
   private final ClusterProgress progress;
-  private final List<ThirdCopyTracker> thirdCopyTrackers;
   private final Map<FrameKey, PendingFrame> frames = new LinkedHashMap<>();
   private final Deque<PendingFrame> unsentFrames = new ArrayDeque<>();
   private long byteCount;
-  private long budgetBytes = MAX_BUDGET_BYTES;
 
-  /** When the newest frame was sent that has reached two nodes without a retransmission. */
-  private long deliveredSendTimeNanos;
+  /** The hedges that later payload has not paid for. */
+  private long hedgedBytes;
+
+  /** A moving average of the time from sending a frame to the first acknowledgement of it. */
+  private long latencyNanos;
+
+  /** The clock of the loss timeout. It runs only while two nodes can store frames. */
+  private long uncongestedNanos;
 
   SendWindow(Clock clock, ReplicaGroup group, ClusterProgress progress) {
     this.progress = progress;
     this.clock = clock;
     this.group = group;
-    thirdCopyTrackers =
-        group.getLinks().stream().map(link -> new ThirdCopyTracker(clock, link)).toList();
-    deliveredSendTimeNanos = clock.getMonotonicNanos();
   }
 
   public long getByteCount() {
@@ -153,9 +127,8 @@ public final class SendWindow {
       PendingFrame pending = new PendingFrame(frame, epoch);
       frames.put(new FrameKey(frame.set(), frame.index()), pending);
       byteCount += frame.payload().length;
-      budgetBytes =
-          Math.min(
-              MAX_BUDGET_BYTES, budgetBytes + frame.payload().length / SENT_BYTES_PER_BUDGET_BYTE);
+      hedgedBytes =
+          Math.max(0, hedgedBytes - frame.payload().length / PAYLOAD_BYTES_PER_HEDGE_BYTE);
       unsentFrames.addLast(pending);
       sendFrames();
     }
@@ -174,11 +147,6 @@ public final class SendWindow {
     byteCount = 0;
   }
 
-  /** Removes the frames that two nodes have. */
-  void releaseReplicatedFrames() {
-    frames.values().removeIf(this::tryReleaseFrame);
-  }
-
   /** Queues again the frames that were sent on a connection that has closed. */
   public void requeueFrames(Dialer closed) {
     frames.values().stream()
@@ -186,29 +154,17 @@ public final class SendWindow {
         .forEach(this::requeueFrame);
   }
 
-  /** Queues again the frames that are probably lost, {@code elapsedNanos} after the last call. */
-  void requeueLostFrames(long elapsedNanos) {
-    // A congested node has the frame in its write queue, where a second one would not help.
-    boolean secondCopyDue = group.hasUncongestedQuorum();
-    boolean hasLowLatencyQuorum = hasLowLatencyQuorum();
-    group.getLinks().forEach(StandbyLink::resetForwardingDelay);
-    thirdCopyTrackers.forEach(ThirdCopyTracker::recordDelays);
+  void advanceLossTimeouts(long elapsedNanos) {
+    uncongestedNanos += group.hasUncongestedQuorum() ? elapsedNanos : 0;
+  }
+
+  /** Removes the frames that two nodes have, and queues again the lost and the hedged ones. */
+  void checkFrames() {
+    long nowNanos = clock.getMonotonicNanos();
+    frames.values().removeIf(pending -> tryReleaseFrame(pending, nowNanos));
     for (PendingFrame pending : frames.values()) {
-      if (pending.route != null) {
-        pending.mayBeDropped |=
-            pending
-                .route
-                .link()
-                .getAcknowledgement()
-                .filter(Acknowledgement::diskCongested)
-                .isPresent();
-        pending.mayBeDropped |=
-            byteCount <= MAX_TAIL_BYTES
-                && clock.getMonotonicNanos() - pending.sentAtNanos > LOSS_TIMEOUT_NANOS;
-        boolean hasCopy = countCopies(pending) > 0 || pending.isUnwitnessedAt(pending.route.link());
-        pending.singleCopyNanos +=
-            (pending.mayBeDropped || hasCopy) && secondCopyDue ? elapsedNanos : 0;
-        checkFrame(pending, pending.route, hasLowLatencyQuorum);
+      if (pending.route != null && nowNanos - pending.sentAtNanos > latencyNanos) {
+        checkLateFrame(pending, pending.route);
       }
     }
   }
@@ -220,127 +176,107 @@ public final class SendWindow {
       Optional<Route> route =
           group.selectRoute(
               pending.frame.payload().length, link -> !pending.isStoredBy(link), pending.lastLink);
-      if (route.isEmpty()) {
+      if (route.isPresent()) {
+        sendFrame(pending, route.get());
+      } else {
         unsentFrames.addLast(pending);
-        continue;
       }
-      pending.route = route.get();
-      pending.lastLink = route.get().link();
-      pending.sendCount++;
-      pending.sentAtNanos = clock.getMonotonicNanos();
-      pending.singleCopyNanos = 0;
-      pending.mayBeDropped = false;
-      sendFrame(pending.frame, route.get());
     }
   }
 
-  private void sendFrame(Frame frame, Route route) {
-    int frameBytes = frame.payload().length;
-    List<Dialer> others =
-        group.needsDirectFrames(route.link())
-            ? group.selectOtherConnections(frameBytes, route.link())
-            : List.of();
-    Message message = others.isEmpty() ? frame : new DirectFrame(frame);
-    route.dialer().send(message);
-    others.forEach(dialer -> dialer.send(message));
-    progress.sentBytes += (1L + others.size()) * frameBytes;
+  private void sendFrame(PendingFrame pending, Route route) {
+    pending.route = route;
+    pending.lastLink = route.link();
+    pending.sendCount++;
+    pending.sentAtNanos = clock.getMonotonicNanos();
+    pending.sentAtUncongestedNanos = uncongestedNanos;
+    boolean isLastCopy =
+        pending.sendCount > 1
+            && group.hasFailedNode()
+            && group.getLinks().stream()
+                .anyMatch(link -> link.isResponsive() && pending.isStoredBy(link));
+    route.dialer().send(isLastCopy ? new DirectFrame(pending.frame) : pending.frame);
+    progress.sentBytes += pending.frame.payload().length;
   }
 
-  private boolean tryReleaseFrame(PendingFrame pending) {
-    if (countCopies(pending) < QUORUM) {
+  private boolean tryReleaseFrame(PendingFrame pending, long nowNanos) {
+    int copyCount = 0;
+    // The acknowledgement of a frame that was sent twice can be that of either (Karn's algorithm).
+    boolean isSample = pending.sendCount == 1;
+    for (StandbyLink link : group.getLinks()) {
+      if (pending.isStoredBy(link)) {
+        copyCount++;
+        if (isSample) {
+          link.recordStoredFrame(pending.sentAtNanos);
+        }
+      }
+    }
+    if (isSample && copyCount > 0 && !pending.hasLatencySample) {
+      pending.hasLatencySample = true;
+      long sampleNanos = nowNanos - pending.sentAtNanos;
+      latencyNanos = latencyNanos == 0 ? sampleNanos : (7 * latencyNanos + sampleNanos) / 8;
+    }
+    if (copyCount < QUORUM) {
       return false;
     }
     byteCount -= pending.frame.payload().length;
     if (pending.route == null) {
       unsentFrames.remove(pending);
-    } else if (pending.sendCount == 1) {
-      pending.route.link().recordDelivery();
-      SentFrame sent =
-          new SentFrame(
-              pending.route.link(),
-              pending.sentAtNanos,
-              clock.getMonotonicNanos(),
-              pending.epoch,
-              pending.frame.set(),
-              pending.frame.index());
-      thirdCopyTrackers.forEach(tracker -> tracker.addReplicatedFrame(sent));
-      if (pending.sentAtNanos - deliveredSendTimeNanos > 0) {
-        deliveredSendTimeNanos = pending.sentAtNanos;
-      }
     }
     return true;
   }
 
-  /**
-   * Attributes the delay of {@code pending} to its node, and requeues it if it is probably lost.
-   */
-  private void checkFrame(PendingFrame pending, Route route, boolean hasLowLatencyQuorum) {
+  private void checkLateFrame(PendingFrame pending, Route route) {
     StandbyLink link = route.link();
-    // Like a stored frame, an unwitnessed manifest waits only for the node's peers.
-    boolean stored = pending.isStoredBy(link) || pending.isUnwitnessedAt(link);
-    long reorderingNanos = deliveredSendTimeNanos - pending.sentAtNanos;
-    if (stored) {
-      link.recordForwardingDelay(pending.singleCopyNanos);
-      reorderingNanos = Math.min(reorderingNanos, pending.singleCopyNanos);
-    } else {
-      // The frame may still be in its connection's queue.
-      reorderingNanos -= 2 * route.dialer().getRoundTripNanos();
+    // On a saturated link small frames overtake large ones.
+    boolean isOvertaken = isOvertaken(pending) && group.hasSpareCapacity();
+    if (isOvertaken
+        && !pending.hasArrivedAt(link)
+        && group.findQueueingNanos() <= WindowLimit.EMPTY_QUEUE_NANOS) {
+      link.recordOvertakenFrame();
     }
-    boolean forwardingStalled =
-        stored
-            && reorderingNanos > 0
-            && !group.hasUnresponsiveNode()
-            && isStalled(
-                pending,
-                link,
-                hasLowLatencyQuorum ? FORWARDING_MARGIN_NANOS : READ_IDLE_TIMEOUT_NANOS);
-    link.recordDelay(reorderingNanos);
-    if (forwardingStalled) {
-      link.recordFailure();
-    }
-    // Without hasLowLatencyQuorum, a stored frame is probably in a long queue, and peers can repair
-    // it.
-    boolean hasBetterRoute = hasLowLatencyQuorum || !stored;
-    int backoffShift = hasBetterRoute ? pending.backoffCount : pending.backoffCount + 1;
-    long timeoutNanos = LOSS_TIMEOUT_NANOS << Math.min(backoffShift, MAX_BACKOFF_SHIFT);
-    boolean timedOut =
-        link.isUnresponsiveFor(READ_IDLE_TIMEOUT_NANOS)
-            || reorderingNanos > timeoutNanos
-            || isStalled(pending, link, timeoutNanos);
-    boolean nodeFailed = ReplicaGroup.isUnresponsive(link) || forwardingStalled;
-    boolean exceedsMaxReordering =
-        !stored && deliveredSendTimeNanos - pending.sentAtNanos > MAX_REORDERING_NANOS;
-    boolean reordered =
-        (reorderingNanos > REORDERING_MARGIN_NANOS || exceedsMaxReordering) && hasBetterRoute;
-    if (timedOut) {
+    if (link.hasFailed(getReorderingNanos()) || (isOvertaken && group.needsDirectFrames())) {
       requeueFrame(pending);
-    } else if (!progress.hasLongBacklog
-        && (nodeFailed ? budgetBytes > 0 : reordered && budgetBytes > RESERVED_BUDGET_BYTES)) {
-      budgetBytes -= pending.frame.payload().length;
+    } else if (hasTimedOut(pending, route)) {
+      pending.timeoutCount++;
       requeueFrame(pending);
-    }
-    if (pending.route == null && !ReplicaGroup.isUnresponsive(link)) {
-      pending.backoffCount++;
+    } else if (hasHedgeBudget() && group.isLeftOut(link)) {
+      hedgedBytes += pending.frame.payload().length;
+      requeueFrame(pending);
     }
   }
 
-  private static boolean isStalled(PendingFrame pending, StandbyLink link, long nanos) {
-    return pending.singleCopyNanos > nanos && !link.hasDeliveredWithin(nanos);
+  /** Hedges may be ahead of their budget by about one window, as much as one fault needs. */
+  private boolean hasHedgeBudget() {
+    return group.findQueueingNanos() <= WindowLimit.EMPTY_QUEUE_NANOS
+        && !progress.hasLongBacklog
+        && hedgedBytes < byteCount + Frames.TARGET_BYTES;
   }
 
-  /** Returns whether a frame that one node cannot forward would soon reach the other two. */
-  private boolean hasLowLatencyQuorum() {
-    return !group.hasUnresponsiveNode()
-        && clock.getMonotonicNanos() - deliveredSendTimeNanos
-            < group.findRoundTripNanos() + LOW_LATENCY_MARGIN_NANOS;
+  /** Returns the difference between two routes that is normal at the present load (TCP RACK). */
+  private long getReorderingNanos() {
+    return Math.max(MIN_REORDERING_NANOS, 2 * (latencyNanos - group.getBaseRoundTripNanos()));
+  }
+
+  private boolean isOvertaken(PendingFrame pending) {
+    long reorderingNanos = pending.sendCount * getReorderingNanos();
+    return group.getLinks().stream()
+        .anyMatch(
+            link ->
+                link.hasFrameSentAfter(pending.sentAtNanos + reorderingNanos)
+                    && !pending.isStoredBy(link));
+  }
+
+  /** A ping queues behind the frame, so a frame that is still on its connection never times out. */
+  private boolean hasTimedOut(PendingFrame pending, Route route) {
+    long queueingNanos =
+        route.dialer().getDelayNanos() + group.findReplicationDelayNanos(route.link());
+    return uncongestedNanos - pending.sentAtUncongestedNanos
+        > (1 + pending.timeoutCount) * LOSS_TIMEOUT_NANOS + 2 * queueingNanos;
   }
 
   private void requeueFrame(PendingFrame pending) {
     pending.route = null;
     unsentFrames.addLast(pending);
-  }
-
-  private int countCopies(PendingFrame pending) {
-    return group.countCopies(pending.epoch, pending.frame.set(), pending.frame.index());
   }
 }

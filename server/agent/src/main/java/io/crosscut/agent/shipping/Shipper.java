@@ -78,7 +78,6 @@ final class Shipper implements StandbyLink.Listener {
   private long awaitedEpoch;
   private long incompleteNanos;
   private long unresumableNanos;
-  private long grantedBytes;
 
   /** Calls {@code failureListener} if the source has diverged or no longer has a needed delta. */
   Shipper(
@@ -97,7 +96,7 @@ final class Shipper implements StandbyLink.Listener {
     access = context.access();
     guard = context.createGuard();
     priorityLeadEpochs = 1 + PRIORITY_LEAD.dividedBy(context.config().getEpochInterval());
-    sender = new FrameSender(context, group);
+    sender = new FrameSender(context, group, WindowLimit.EMPTY_QUEUE_NANOS);
   }
 
   void start() {
@@ -157,9 +156,9 @@ final class Shipper implements StandbyLink.Listener {
     if (needsSession() && findNewestCompleteEpoch() >= unreadableEpoch) {
       skipUnreadableDelta(unreadableEpoch);
     }
-    grantedBytes = group.findQuorumValue(Acknowledgement::windowBytes).orElse(0);
     context.progress().raiseSavedEpoch(link.getAcknowledgement().orElseThrow().savedEpoch());
     long shippedEpoch = Math.min(group.findReplicatedEpoch().orElse(0), getSendingEpoch() - 1);
+    context.progress().shippedEpoch = shippedEpoch;
     context.progress().shippedSavedEpoch =
         Math.max(
             context.progress().shippedSavedEpoch,
@@ -366,10 +365,7 @@ final class Shipper implements StandbyLink.Listener {
   }
 
   private long findNewestCompleteEpoch() {
-    return group.getLinks().stream()
-        .mapToLong(link -> link.getInventory().getCompleteThrough())
-        .max()
-        .orElseThrow();
+    return group.findNewestCompleteEpoch();
   }
 
   private void reportFailure() {
@@ -380,13 +376,15 @@ final class Shipper implements StandbyLink.Listener {
 
   /** Gives the whole window to the oldest epochs of the cluster, and spare capacity to the rest. */
   private long getWindowLimit(long epoch) {
-    if (epoch > lastEpoch || !group.hasUncongestedQuorum()) {
+    if (epoch > lastEpoch
+        || !group.hasUncongestedQuorum()
+        || context.progress().isJournalUnconfirmed) {
       return 0;
     }
     // Several full windows at once would overflow the queues of the standbys.
     long shareBytes =
         Math.min(
-            grantedBytes,
+            sender.getForegroundLimitBytes(),
             Math.max(MIN_WINDOW_BYTES, SendWindow.MAX_BYTES / group.countBackloggedAgents()));
     return epoch > 0 && epoch - priorityLeadEpochs <= group.findOldestSendingEpoch()
         ? shareBytes

@@ -51,6 +51,7 @@ public final class ShippingSession {
   private final Runnable failureListener;
   private final Runnable restartListener;
   private Map<UUID, BlobReader.Result> prefetchedBlobs = new HashMap<>();
+  private List<BlobExtent> stagedUploads = List.of();
   private long readingEpoch;
   private long contentBytes;
   private long pollCount;
@@ -264,11 +265,22 @@ public final class ShippingSession {
   }
 
   private void readUploads() {
+    Map<UUID, Boolean> isStoredByUpload = new HashMap<>();
+    // A frame that the window neither has nor needs is on two standbys.
+    if (!stagedUploads.isEmpty() && !window.containsEpoch(0)) {
+      for (BlobExtent upload : stagedUploads) {
+        isStoredByUpload.put(
+            upload.id(),
+            IntStream.range(0, upload.getChunkCount())
+                .noneMatch(index -> window.needsFrame(0, upload.getFrameSet(), index)));
+      }
+    }
     submitRead(
-        blobReader::readUploadedChunks,
-        frames -> {
-          uploadsDue = !frames.isEmpty();
-          frames.forEach(frame -> window.addFrame(0, frame));
+        () -> blobReader.readUploadedChunks(isStoredByUpload),
+        chunks -> {
+          uploadsDue = !chunks.frames().isEmpty();
+          stagedUploads = chunks.stagedUploads();
+          chunks.frames().forEach(frame -> window.addFrame(0, frame));
         },
         this::retryRead);
   }

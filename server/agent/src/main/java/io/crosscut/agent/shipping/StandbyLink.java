@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.agent.election.AgentProcess;
 import io.crosscut.agent.election.Ballot;
+import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
@@ -17,6 +18,7 @@ import io.crosscut.protocol.message.CatalogProtocol.Deltas;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.EvidenceProtocol.FinalMarker;
 import io.crosscut.protocol.message.EvidenceProtocol.LateEvidence;
+import io.crosscut.protocol.message.EvidenceProtocol.ShareEpochKey;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
@@ -25,11 +27,9 @@ import io.crosscut.protocol.message.ShippingProtocol.TimelineSealed;
 import io.crosscut.protocol.message.WriterProtocol.IdentifyProcess;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
-import io.crosscut.protocol.session.StripeSelector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,26 +51,22 @@ public final class StandbyLink {
   private static final int DATA_CONNECTION_COUNT = 4;
   private static final long MAX_QUEUED_CONTROL_BYTES = 4 << 10;
   private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
-  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(500);
 
-  /** Higher, so that a failed node stays worse than nodes that its share has overloaded. */
-  private static final long FAILURE_DELAY_NANOS = MILLISECONDS.toNanos(1250);
+  /** About three intervals of the acknowledgements. */
+  private static final long UNRESPONSIVE_NANOS = MILLISECONDS.toNanos(80);
 
-  /**
-   * A node that returns after this long gets its share at once, which leaves its peers more
-   * capacity for repair.
-   */
-  private static final long OUTAGE_NANOS = SECONDS.toNanos(1);
+  /** A node that is unresponsive for this long has failed, so its frames are lost. */
+  private static final long FAILURE_NANOS = MILLISECONDS.toNanos(300);
 
-  /** A delay counts against a node for this many times its length. */
-  private static final int DELAY_DECAY_DIVISOR = 4;
+  /** How long an overtaken frame counts against the node to which it was sent. */
+  private static final long SUSPICION_NANOS = SECONDS.toNanos(2);
 
   private final Clock clock;
+  private final String name;
   private final AgentProcess process;
   private final Ballot ballot = new Ballot();
   private final Dialer controlDialer;
   private final List<Dialer> dataDialers = new ArrayList<>();
-  private final StripeSelector<Dialer> dataSelector;
   private @Nullable Acknowledgement acknowledgement;
   private PartialSetTable partialSets = new PartialSetTable();
   private Listener listener = new Listener() {};
@@ -78,12 +74,11 @@ public final class StandbyLink {
   private @Nullable AgentReport lastReport;
   private @Nullable MarkerEntry finalMarker;
   private @Nullable LateEvidence lateEvidence;
+  private @Nullable EpochKey epochKey;
   private long acknowledgedAtNanos;
-  private long deliveredAtNanos;
   private long unresponsiveNanos;
-  private long forwardingDelayNanos;
-  private long recentDelayNanos;
-  private long receivingDelayNanos;
+  private long newestStoredSentAtNanos;
+  private long suspectedUntilNanos;
   private boolean timelineSealed;
 
   /** A data connection has opened since the last acknowledgement. */
@@ -92,12 +87,13 @@ public final class StandbyLink {
   StandbyLink(Platform platform, Endpoint standby, Hello hello, AgentProcess process) {
     this.process = process;
     this.clock = platform.clock();
-    deliveredAtNanos = clock.getMonotonicNanos();
+    name = standby.name();
+    newestStoredSentAtNanos = clock.getMonotonicNanos();
+    suspectedUntilNanos = newestStoredSentAtNanos;
     controlDialer = new Dialer(platform, standby, hello, new ControlListener());
     for (int index = 0; index < DATA_CONNECTION_COUNT; index++) {
       dataDialers.add(new Dialer(platform, standby, hello, new DataListener(index)));
     }
-    dataSelector = new StripeSelector<>(dataDialers, Function.identity());
   }
 
   public void setListener(Listener listener) {
@@ -137,8 +133,8 @@ public final class StandbyLink {
     return dataDialers;
   }
 
-  Optional<Dialer> selectDataConnection(int frameBytes) {
-    return dataSelector.selectStripe(frameBytes, _ -> true);
+  String getName() {
+    return name;
   }
 
   public void sendControlMessage(Message message) {
@@ -149,6 +145,14 @@ public final class StandbyLink {
     }
     if (controlDialer.getQueuedBytes() < MAX_QUEUED_CONTROL_BYTES) {
       controlDialer.send(message);
+    }
+  }
+
+  /** Sends a new {@code key} now, and on each later connection before any frame can follow. */
+  public void shareKey(EpochKey key) {
+    if (epochKey == null || !key.hasSecretOf(epochKey)) {
+      epochKey = key;
+      controlDialer.send(new ShareEpochKey(key));
     }
   }
 
@@ -165,11 +169,6 @@ public final class StandbyLink {
   /** Returns whether the node has ever sent {@link TimelineSealed}. */
   public boolean isTimelineSealed() {
     return timelineSealed;
-  }
-
-  /** See {@link Acknowledgement#requestsDirectFrames}. */
-  boolean requestsDirectFrames() {
-    return acknowledgement != null && acknowledgement.requestsDirectFrames();
   }
 
   Inventory getInventory() {
@@ -204,68 +203,34 @@ public final class StandbyLink {
     unresponsiveNanos += nanos;
   }
 
-  boolean isUnresponsiveFor(long nanos) {
-    return acknowledgement == null || unresponsiveNanos >= nanos;
+  boolean isResponsive() {
+    return acknowledgement != null && unresponsiveNanos < UNRESPONSIVE_NANOS;
   }
 
-  /** Returns the age of the oldest frame that only this node has. */
-  long getForwardingDelayNanos() {
-    return forwardingDelayNanos;
+  /** {@code marginNanos} allows for the delays that all nodes have. */
+  boolean hasFailed(long marginNanos) {
+    return acknowledgement == null || unresponsiveNanos >= FAILURE_NANOS + marginNanos;
   }
 
-  void resetForwardingDelay() {
-    forwardingDelayNanos = 0;
-  }
-
-  void recordForwardingDelay(long nanos) {
-    forwardingDelayNanos = Math.max(forwardingDelayNanos, nanos);
-  }
-
-  /** Records that a frame that was sent only to this node has reached two nodes. */
-  void recordDelivery() {
-    deliveredAtNanos = clock.getMonotonicNanos();
-  }
-
-  boolean hasDeliveredWithin(long nanos) {
-    return clock.getMonotonicNanos() - deliveredAtNanos < nanos;
-  }
-
-  /** Returns the decaying maximum of the time by which this node was slower than the others. */
-  long getRecentDelayNanos() {
-    return recentDelayNanos;
-  }
-
-  void recordDelay(long nanos) {
-    recentDelayNanos = Math.max(recentDelayNanos, Math.min(nanos, MAX_DELAY_NANOS));
-  }
-
-  /** Returns the decaying maximum of the time for which this node lacked frames of both peers. */
-  long getReceivingDelayNanos() {
-    return receivingDelayNanos;
-  }
-
-  void recordReceivingDelay(long nanos) {
-    receivingDelayNanos = Math.max(receivingDelayNanos, Math.min(nanos, MAX_DELAY_NANOS));
-  }
-
-  boolean hasFailedRecently() {
-    return recentDelayNanos > MAX_DELAY_NANOS;
-  }
-
-  void recordFailure() {
-    recentDelayNanos = FAILURE_DELAY_NANOS;
-  }
-
-  /** Updates the recent delay, {@code elapsedNanos} after the last call. */
-  void updateRecentDelay(long elapsedNanos, long bestRoundTripNanos) {
-    recentDelayNanos = Math.max(0, recentDelayNanos - elapsedNanos / DELAY_DECAY_DIVISOR);
-    receivingDelayNanos = Math.max(0, receivingDelayNanos - elapsedNanos / DELAY_DECAY_DIVISOR);
-    if (unresponsiveNanos > MAX_DELAY_NANOS) {
-      recordFailure();
+  /** Records that this node stores a frame that was sent to any node at {@code sentAtNanos}. */
+  void recordStoredFrame(long sentAtNanos) {
+    if (!hasFrameSentAfter(sentAtNanos)) {
+      newestStoredSentAtNanos = sentAtNanos;
     }
-    recordDelay(unresponsiveNanos);
-    recordDelay(forwardingDelayNanos);
-    recordDelay(getRoundTripNanos() - bestRoundTripNanos);
+  }
+
+  boolean hasFrameSentAfter(long nanos) {
+    return newestStoredSentAtNanos - nanos > 0;
+  }
+
+  /** Records that later frames have overtaken one on its way to this node. */
+  void recordOvertakenFrame() {
+    suspectedUntilNanos = clock.getMonotonicNanos() + SUSPICION_NANOS;
+  }
+
+  /** Returns for how much longer {@link #recordOvertakenFrame} counts against this node. */
+  long getSuspicionNanos() {
+    return Math.max(0, suspectedUntilNanos - clock.getMonotonicNanos());
   }
 
   private boolean isExpected(Acknowledgement received) {
@@ -277,6 +242,9 @@ public final class StandbyLink {
     @Override
     public void onConnected() {
       controlDialer.send(new IdentifyProcess(process.id));
+      if (epochKey != null) {
+        controlDialer.send(new ShareEpochKey(epochKey));
+      }
       if (lastReport != null) {
         controlDialer.send(lastReport);
       }
@@ -296,10 +264,6 @@ public final class StandbyLink {
         acknowledgement = received;
         hasUnconfirmedConnection = false;
         acknowledgedAtNanos = clock.getMonotonicNanos();
-        if (unresponsiveNanos > OUTAGE_NANOS) {
-          recentDelayNanos = 0;
-          receivingDelayNanos = 0;
-        }
         unresponsiveNanos = 0;
         listener.onInventory(StandbyLink.this, first);
       } else if (message instanceof Reply reply

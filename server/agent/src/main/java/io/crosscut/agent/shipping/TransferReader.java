@@ -10,6 +10,7 @@ import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.protocol.CutTrace;
 import io.crosscut.protocol.frame.DeltaEncoder;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.Frames;
@@ -29,11 +30,9 @@ import org.slf4j.LoggerFactory;
 /** Turns a source's records and durable markers into one session's frames, on the source thread. */
 final class TransferReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransferReader.class);
-  private static final int MAX_BATCH_BYTES = 2 * Frames.TARGET_BYTES;
+  private static final int MAX_HISTORY_BATCH_BYTES = 12 * Frames.TARGET_BYTES;
 
-  /** A backlog needs fewer hand-offs between the threads more than it needs early frames. */
-  private static final int MAX_BACKLOG_BATCH_BYTES = 12 * Frames.TARGET_BYTES;
-
+  /** For each {@link BatchLimit#MIN_BACKLOG_BYTES} of a batch's limit. */
   private static final int MAX_BATCH_TRANSFERS = 128;
 
   /**
@@ -43,10 +42,7 @@ final class TransferReader {
    */
   private static final int MAX_BLOBS_PER_DELTA = 300_000;
 
-  /**
-   * Stronger compression and later retransmission add delay, so they start well beyond a loss
-   * window of 1 s.
-   */
+  /** Later retransmission adds delay, so it starts well beyond a loss window of 1 s. */
   private static final Duration LONG_BACKLOG = Duration.ofMillis(1500);
 
   private final long longBacklogEpochs;
@@ -56,6 +52,7 @@ final class TransferReader {
   private final ClusterProgress progress;
   private final SourceCursor cursor;
   private final DeltaEncoder encoder;
+  private final BatchLimit batchLimit = new BatchLimit();
   private final LogPosition startPosition;
   private boolean needsEarlierHistory;
 
@@ -86,7 +83,7 @@ final class TransferReader {
 
   TransferBatch readBatch() throws IOException {
     if (needsEarlierHistory) {
-      Optional<EarlierHistory> history = cursor.readEarlierHistory(MAX_BACKLOG_BATCH_BYTES);
+      Optional<EarlierHistory> history = cursor.readEarlierHistory(MAX_HISTORY_BATCH_BYTES);
       if (history.isEmpty()) {
         return new TransferBatch(List.of(), encoder.getEpoch(), /* caughtUp= */ false);
       }
@@ -95,20 +92,25 @@ final class TransferReader {
     }
     long backlogEpochs = journal.getLastEpoch() - encoder.getEpoch();
     progress.hasLongBacklog = backlogEpochs > longBacklogEpochs;
-    encoder.setMinimizesSize(progress.linkSaturated && progress.hasLongBacklog);
 
-    long endBytes =
-        encoder.getRecordBytes() + (backlogEpochs > 0 ? MAX_BACKLOG_BATCH_BYTES : MAX_BATCH_BYTES);
+    long startBytes = encoder.getRecordBytes();
+    long limitBytes = batchLimit.startBatch(backlogEpochs, progress.linkSaturated);
+    long maxTransferCount =
+        MAX_BATCH_TRANSFERS * Math.ceilDiv(limitBytes, BatchLimit.MIN_BACKLOG_BYTES);
     boolean caughtUp = false;
     while (!caughtUp
-        && encoder.getRecordBytes() < endBytes
-        && encoder.getTransferCount() < MAX_BATCH_TRANSFERS) {
+        && encoder.getRecordBytes() - startBytes < limitBytes
+        && encoder.getTransferCount() < maxTransferCount) {
       if (encoder.getEpoch() <= journal.getLastEpoch()) {
         MarkerEntry entry = journal.readEntry(encoder.getEpoch());
+        long previousBytes = encoder.getRecordBytes();
         boolean isAtMarker = cursor.readToMarker(entry.marker(), Frames.TARGET_BYTES, encoder);
         checkBlobCount();
         if (isAtMarker) {
           finishDelta(entry);
+        } else if (encoder.getRecordBytes() == previousBytes) {
+          // The cursor waits for its server, and the rounds of a closure need this thread.
+          break;
         }
       } else {
         long previousBytes = encoder.getRecordBytes();
@@ -117,6 +119,7 @@ final class TransferReader {
         caughtUp = encoder.getRecordBytes() == previousBytes;
       }
     }
+    batchLimit.finishBatch(encoder.getRecordBytes() - startBytes);
     encoder.finishFrame();
     return new TransferBatch(encoder.takeTransfers(), encoder.getEpoch(), caughtUp);
   }
@@ -169,12 +172,16 @@ final class TransferReader {
     DeltaManifest.Context context =
         new DeltaManifest.Context(
             progress.topologyEpoch, savedEpoch, source.isSealedAt(entry.marker()));
-    source.verifyMarker(entry.marker());
+    // The cursor of an external source has compared the marker, without another round trip.
+    if (source.getClosure() == null) {
+      source.verifyMarker(entry.marker());
+    }
     if (encoder.needsRunEnds(entry.marker())) {
       encoder.acceptRunEnds(cursor.listRunEnds(entry.marker()));
     }
     addFindings(entry);
     encoder.finishDelta(entry, context, null);
+    CutTrace.recordStage(CutTrace.Stage.ENCODED, sourceName, entry.getEpoch());
     progress.untrackedWriteCount = encoder.getUntrackedWriteCount();
   }
 }

@@ -3,8 +3,12 @@ package io.crosscut.agent.source;
 import static io.crosscut.agent.source.SourceAdapter.readLog;
 
 import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.CutClosure.ItemListing;
+import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.external.DependencyCursor;
+import io.crosscut.connector.external.EndObserver;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
 import io.crosscut.externalclient.ExternalDependency;
 import java.io.IOException;
 import java.util.List;
@@ -14,7 +18,7 @@ import java.util.Set;
  * The agent's calls of a connector's {@link CutClosure}, with the failures of {@link
  * SourceAdapter}.
  */
-public final class ClosureAdapter implements CutClosure {
+public final class ClosureAdapter implements CutClosure, EndObserver {
   private final CutClosure closure;
   private volatile long proposedEpoch;
 
@@ -32,6 +36,29 @@ public final class ClosureAdapter implements CutClosure {
    */
   boolean isEpochOpen(long epoch) {
     return epoch > proposedEpoch;
+  }
+
+  public boolean observesEnds() {
+    return closure instanceof EndObserver;
+  }
+
+  /** Requires {@link #observesEnds}. */
+  @Override
+  public Position observeEnds() throws IOException {
+    return readLog("observe the ends", ((EndObserver) closure)::observeEnds);
+  }
+
+  /** Requires {@link #observesEnds}. */
+  @Override
+  public Marker includeObservedEnds(Marker proposed, Position observedEnds) throws IOException {
+    return readLog(
+        "include the observed ends",
+        () -> ((EndObserver) closure).includeObservedEnds(proposed, observedEnds));
+  }
+
+  @Override
+  public void releaseWriterState() {
+    closure.releaseWriterState();
   }
 
   @Override

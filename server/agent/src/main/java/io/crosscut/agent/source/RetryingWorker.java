@@ -38,6 +38,7 @@ final class RetryingWorker {
   private final EventLoop loop;
   private final Worker thread;
   private final Worker.Task<?> reconnection;
+  private final double backoffFactor;
 
   /** Each caller limits the number of its own pending requests. */
   private final Deque<Request> pendingRequests = new ArrayDeque<>();
@@ -46,18 +47,27 @@ final class RetryingWorker {
   private boolean skipsTasks;
 
   private boolean backingOff;
+
+  /** Since when {@link #pendingRequests} has not been empty; null while it is. */
+  private @Nullable Long busySinceNanos;
+
   private @Nullable String failure;
   private long backoffNanos;
 
   /** When a request last succeeded for the first time after a failure; null until one has. */
   private @Nullable Long recoveredAtNanos;
 
-  /** Runs {@code reconnection} on the source thread before each retry. */
-  RetryingWorker(Platform platform, Worker.Task<?> reconnection) {
+  /**
+   * Runs {@code reconnection} on the source thread before each retry.
+   *
+   * @param backoffFactor multiplies the backoff after each failure
+   */
+  RetryingWorker(Platform platform, double backoffFactor, Worker.Task<?> reconnection) {
     clock = platform.clock();
     loop = platform.loop();
     thread = loop.createWorker("source");
     this.reconnection = reconnection;
+    this.backoffFactor = backoffFactor;
   }
 
   /**
@@ -75,6 +85,9 @@ final class RetryingWorker {
             abortCallback,
             clock.getMonotonicNanos());
     pendingRequests.addLast(request);
+    if (busySinceNanos == null) {
+      busySinceNanos = request.submittedAtNanos;
+    }
     if (!backingOff) {
       dispatchRequest(request);
     }
@@ -91,11 +104,23 @@ final class RetryingWorker {
     return Optional.ofNullable(failure);
   }
 
+  /** Returns whether no request has succeeded since the last error. */
+  boolean isFailing() {
+    return failure != null && recoveredAtNanos == null;
+  }
+
   /** Returns the age of the oldest pending request, or 0. */
   long getQueueingNanos() {
     return pendingRequests.isEmpty()
         ? 0
         : clock.getMonotonicNanos() - pendingRequests.getFirst().submittedAtNanos;
+  }
+
+  /** Returns for how long the thread has had requests without a pause. */
+  long getBusyNanos() {
+    return busySinceNanos == null || pendingRequests.isEmpty()
+        ? 0
+        : clock.getMonotonicNanos() - busySinceNanos;
   }
 
   private void dispatchRequest(Request request) {
@@ -125,10 +150,14 @@ final class RetryingWorker {
 
   private void completeRequest(Runnable callback) {
     pendingRequests.removeFirst();
-    if (failure != null && recoveredAtNanos == null) {
+    if (isFailing()) {
       recoveredAtNanos = clock.getMonotonicNanos();
     }
     callback.run();
+    // The callback can submit the next read.
+    if (pendingRequests.isEmpty()) {
+      busySinceNanos = null;
+    }
   }
 
   private void scheduleRetry(SourceFailedException cause) {
@@ -139,7 +168,7 @@ final class RetryingWorker {
           cause.getCause());
       backoffNanos = MIN_BACKOFF_NANOS;
     } else {
-      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+      backoffNanos = Math.min((long) (backoffFactor * backoffNanos), MAX_BACKOFF_NANOS);
     }
     String message = String.valueOf(cause.getMessage());
     failure = message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));

@@ -3,7 +3,7 @@ package io.crosscut.agent.source;
 import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.crosscut.agent.election.WriterElection;
+import io.crosscut.agent.election.Election;
 import io.crosscut.agent.shipping.ReplicaGroups;
 import io.crosscut.agent.shipping.StandbyLink;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
@@ -49,7 +49,7 @@ public final class SealController {
   }
 
   /** Follows the standbys' requests, and returns their ids. Call it with each report. */
-  public List<Long> updateSeal(WriterElection election) {
+  public List<Long> updateSeal(Election election) {
     if (!timelineSealed
         && groups.listConnectedGroups().stream()
             .flatMap(group -> group.getLinks().stream())

@@ -24,6 +24,11 @@ public final class SourceAccess {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceAccess.class);
   private static final long STALL_THRESHOLD_NANOS = MILLISECONDS.toNanos(200);
 
+  private static final double BACKOFF_FACTOR = 2;
+
+  /** An external service fails over by itself, and the backoff adds at most 2% to its outage. */
+  private static final double EXTERNAL_BACKOFF_FACTOR = 1.02;
+
   private final RetryingWorker thread;
   private final SnapshotReader.Threads snapshotThreads;
 
@@ -36,6 +41,7 @@ public final class SourceAccess {
     thread =
         new RetryingWorker(
             platform,
+            source.getClosure() == null ? BACKOFF_FACTOR : EXTERNAL_BACKOFF_FACTOR,
             () ->
                 runTask(
                     () -> {
@@ -91,6 +97,11 @@ public final class SourceAccess {
     return thread.findFailure();
   }
 
+  /** See {@link RetryingWorker#isFailing}. */
+  public boolean isFailing() {
+    return thread.isFailing();
+  }
+
   public Optional<String> getDivergence() {
     return Optional.ofNullable(divergence);
   }
@@ -131,6 +142,16 @@ public final class SourceAccess {
     divergence = null;
     lastValidEpoch = Long.MAX_VALUE;
     damage = null;
+  }
+
+  /** See {@link RetryingWorker#getQueueingNanos}. */
+  public long getQueueingNanos() {
+    return thread.getQueueingNanos();
+  }
+
+  /** See {@link RetryingWorker#getBusyNanos}. */
+  public long getBusyNanos() {
+    return thread.getBusyNanos();
   }
 
   public boolean isStalled() {

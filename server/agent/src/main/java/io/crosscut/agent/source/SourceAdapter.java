@@ -10,6 +10,7 @@ import io.crosscut.connector.source.Admission;
 import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.CommittedSource;
+import io.crosscut.connector.source.ContentInspection;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.EpochKey;
@@ -29,6 +30,7 @@ import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceReplacedException;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.connector.source.StagedUploads;
 import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.connector.source.UploadListing;
 import io.crosscut.platform.UsageException;
@@ -73,6 +75,10 @@ public final class SourceAdapter {
   /** Returns null unless the coordinators choose this source's markers. */
   public @Nullable ClosureAdapter getClosure() {
     return closure;
+  }
+
+  public @Nullable ContentInspection getContentInspection() {
+    return source instanceof ContentInspection capability ? capability : null;
   }
 
   /** Takes the source's entry in the newest topology. Any thread may call this. */
@@ -319,6 +325,10 @@ public final class SourceAdapter {
     return source instanceof BlobAccess capability
         ? readState("list obsolete blobs", () -> capability.listObsoleteBlobs(objects))
         : List.of();
+  }
+
+  public @Nullable StagedUploads getStagedUploads() {
+    return source instanceof StagedUploads capability ? capability : null;
   }
 
   public List<UploadListing.Upload> listUploads() throws IOException {

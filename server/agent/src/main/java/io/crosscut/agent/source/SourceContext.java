@@ -18,6 +18,10 @@ public record SourceContext(
     MarkerJournal journal,
     SourceAccess access,
     ClusterProgress progress) {
+  public String getSourceName() {
+    return config.getAgent(hello.name()).source();
+  }
+
   public HistoryGuard createGuard() {
     return new HistoryGuard(source, journal);
   }

@@ -31,7 +31,8 @@ public final class StreamAdmission {
     journaledCount = lastEntry == null ? 0 : lastEntry.marker().positions().size();
     this.context = context;
     this.seal = seal;
-    awaitingSealState = context.journal().getLastEpoch() == 0;
+    awaitingSealState =
+        context.journal().getLastEpoch() == 0 && context.source().getClosure() == null;
   }
 
   public boolean isAwaitingSealState() {

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +65,10 @@ public final class AgentWatchdog {
   /** Linux reports CPU times in units of 1 / USER_HZ. */
   private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
-  private static final int MAX_MISSED_SPARE_HEARTBEATS = 100;
+  /** No failover depends on the heartbeats of a spare. */
+  private static final long SPARE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final int MAX_MISSED_SPARE_HEARTBEATS = 10;
 
   private static final int STATE_FIELD_INDEX = 0;
   private static final int USER_TICKS_FIELD_INDEX = 11;
@@ -99,6 +103,7 @@ public final class AgentWatchdog {
 
   private long sentHeartbeatCount;
   private long caughtUpHeartbeatCount;
+  private long ownThreadId;
   private Heartbeat lastHeartbeat = Heartbeat.NONE;
   private int missedHeartbeatCount;
   private int blockedCount;
@@ -132,11 +137,20 @@ public final class AgentWatchdog {
                     .submit(() -> writeActiveProcess(ProcessHandle.current().pid()), _ -> {});
               }
               if (agent.mayHoldLock()) {
-                sendHeartbeat(isCaughtUp(agent.createReport()));
+                sendHeartbeat(isCaughtUp(agent.getLastReport()));
+              } else {
+                watchHeartbeat();
+              }
+            });
+    platform
+        .loop()
+        .scheduleRepeatedly(
+            SPARE_INTERVAL_NANOS,
+            () -> {
+              if (agent.mayHoldLock()) {
                 watchSpare(agent);
               } else {
                 sendHeartbeat(getSpareFile(watchedHeartbeatFile), /* isCaughtUp= */ false);
-                watchHeartbeat();
               }
             });
   }
@@ -174,8 +188,9 @@ public final class AgentWatchdog {
     return Path.of(heartbeatFile + ".spare");
   }
 
-  private boolean isCaughtUp(AgentReport report) {
-    return report.state() == AgentState.SHIPPING
+  private boolean isCaughtUp(@Nullable AgentReport report) {
+    return report != null
+        && report.state() == AgentState.SHIPPING
         && report.seeding() == null
         && report.markerEpoch() - report.sendingEpoch() <= epochsPerSecond;
   }
@@ -245,7 +260,10 @@ public final class AgentWatchdog {
   private void sendHeartbeat(Path file, boolean isCaughtUp) {
     sentHeartbeatCount++;
     caughtUpHeartbeatCount = isCaughtUp ? caughtUpHeartbeatCount + 1 : 0;
-    long loopThreadId = caughtUpHeartbeatCount >= MIN_CAUGHT_UP_HEARTBEATS ? readThreadId() : 0;
+    if (caughtUpHeartbeatCount == MIN_CAUGHT_UP_HEARTBEATS) {
+      ownThreadId = readThreadId();
+    }
+    long loopThreadId = caughtUpHeartbeatCount >= MIN_CAUGHT_UP_HEARTBEATS ? ownThreadId : 0;
     try {
       if (!Files.exists(file)) {
         PrivateFiles.createDirectories(requireNonNull(file.getParent()));

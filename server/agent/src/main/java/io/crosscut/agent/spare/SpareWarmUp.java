@@ -2,7 +2,6 @@ package io.crosscut.agent.spare;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.crosscut.agent.Agent;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.platform.EventLoop;
@@ -31,10 +30,11 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
- * Encodes synthetic deltas and discards them. A spare has then loaded the native compressor, built
- * its serializers and compiled the per-record code before it takes over.
+ * Encodes synthetic deltas and discards them. A spare or a candidate has then loaded the native
+ * compressor, built its serializers and compiled the per-record code before it takes over.
  */
 public final class SpareWarmUp {
   private static final long START_DELAY_NANOS = MILLISECONDS.toNanos(500);
@@ -44,12 +44,12 @@ public final class SpareWarmUp {
 
   private SpareWarmUp() {}
 
-  /** Runs the warm-up on a thread of its own, if {@code agent} turns out to be a spare. */
-  public static void scheduleWarmUp(EventLoop loop, Agent agent) {
+  /** Runs the warm-up on a thread of its own, if {@code canTakeOver} holds soon after the start. */
+  public static void scheduleWarmUp(EventLoop loop, BooleanSupplier canTakeOver) {
     loop.schedule(
         START_DELAY_NANOS,
         () -> {
-          if (!agent.isActive()) {
+          if (canTakeOver.getAsBoolean()) {
             loop.createWorker("warm-up").submit(SpareWarmUp::encodeSyntheticDeltas, _ -> {});
           }
         });

@@ -6,8 +6,8 @@ import java.io.InputStream;
 
 /**
  * Encodes records as the Protocol Buffers messages that the {@code src/main/proto} directories
- * define. docs/formats.md has the rules for changing one. The content of a byte array is copied
- * once in each direction.
+ * define. docs/reference/formats.md has the rules for changing one. The content of a byte array is
+ * copied once in each direction.
  */
 public final class BinaryCodec {
   /** Only the part of a byte array that falls into this buffer is copied twice. */

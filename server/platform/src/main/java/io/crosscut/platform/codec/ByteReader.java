@@ -1,10 +1,16 @@
 package io.crosscut.platform.codec;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Reads what {@link ByteWriter} writes, with bounds checks. */
 public final class ByteReader {
+  private static final VarHandle BIG_ENDIAN_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private final byte[] bytes;
   private final int limit;
   private int offset;
@@ -28,7 +34,7 @@ public final class ByteReader {
   }
 
   public long readLong() throws CorruptDataException {
-    return ByteBuffer.wrap(bytes).getLong(skipBytes(Long.BYTES));
+    return (long) BIG_ENDIAN_LONG.get(bytes, skipBytes(Long.BYTES));
   }
 
   public long readVarLong() throws CorruptDataException {

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /** Small files that are replaced as a whole: after a crash, the old or the new content exists. */
 public final class AtomicFiles {
-  static final String TEMPORARY_SUFFIX = ".tmp";
+  public static final String TEMPORARY_SUFFIX = ".tmp";
 
   /**
    * Wider damage of n bytes of content has a chance of 255 n in 2^32 to look like one damaged byte,
@@ -109,9 +109,8 @@ public final class AtomicFiles {
     format.refuseOtherVersion(path, prefix);
     int syndrome =
         prefix.getInt(FileFormat.HEADER_BYTES) ^ Hashes.computeCrc32c(body, 0, body.length);
-    boolean isCbor = format.hasCborVersion(prefix);
-    FileFormat storedFormat =
-        isCbor ? new FileFormat(format.magic(), format.cborVersion()) : format;
+    FileFormat storedFormat = new FileFormat(format.magic(), format.findStoredVersion(prefix));
+    boolean isCbor = storedFormat.version() == format.cborVersion();
     long headerErrors = prefix.getLong(0) ^ storedFormat.encodeHeader().getLong(0);
     if (headerErrors != 0 || syndrome != 0) {
       boolean isCorrected =

@@ -47,7 +47,12 @@ public final class DataDirectory {
     }
   }
 
-  private static final FileFormat FORMAT = new FileFormat("XIDN", 2, 1);
+  /**
+   * A node reads and replaces this file first, so a new version makes earlier releases refuse the
+   * directory before they change it. Raise it in each release that stores what they cannot read.
+   */
+  private static final FileFormat FORMAT = new FileFormat("XIDN", 7, 1, 2);
+
   private static final String IDENTITY_FILE = "identity";
   private static final String LOCK_FILE = "lock";
   private static final Set<String> NAMES_IN_UNUSED_DIRECTORY =

@@ -8,13 +8,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 
 /**
  * The header that starts every stored file: four ASCII characters and a version number.
  *
  * @param cborVersion the version in which release 1.0.0 wrote the file as CBOR, or 0
+ * @param earlierVersion another readable version, with the same content as {@code version}, or 0
  */
-public record FileFormat(String magic, int version, int cborVersion) {
+public record FileFormat(String magic, int version, int cborVersion, int earlierVersion) {
   public static final int HEADER_BYTES = 8;
 
   private static final int MAGIC_BYTES = 4;
@@ -22,6 +24,10 @@ public record FileFormat(String magic, int version, int cborVersion) {
 
   public FileFormat(String magic, int version) {
     this(magic, version, 0);
+  }
+
+  public FileFormat(String magic, int version, int cborVersion) {
+    this(magic, version, cborVersion, 0);
   }
 
   public ByteBuffer encodeHeader() {
@@ -54,9 +60,15 @@ public record FileFormat(String magic, int version, int cborVersion) {
     }
   }
 
-  /** Reads only the low byte of the version, so that damage to another byte is still corrected. */
-  boolean hasCborVersion(ByteBuffer header) {
-    return cborVersion != 0 && header.get(HEADER_BYTES - 1) == cborVersion;
+  /**
+   * Returns the readable version that {@code header} names, or else {@code version}. Reads only the
+   * low byte, so that damage to another byte is still corrected.
+   */
+  int findStoredVersion(ByteBuffer header) {
+    int lowByte = header.get(HEADER_BYTES - 1);
+    return lowByte != 0 && (lowByte == cborVersion || lowByte == earlierVersion)
+        ? lowByte
+        : version;
   }
 
   /** A new version must differ from the released ones in two bits, or it reads as damage. */
@@ -65,8 +77,9 @@ public record FileFormat(String magic, int version, int cborVersion) {
     if (header.getInt(0) == encodeHeader().getInt(0)
         && storedVersion > 0
         && storedVersion <= MAX_VERSION
-        && Integer.bitCount(storedVersion ^ version) > 1
-        && (cborVersion == 0 || Integer.bitCount(storedVersion ^ cborVersion) > 1)) {
+        && IntStream.of(version, cborVersion, earlierVersion)
+            .allMatch(
+                readable -> readable == 0 || Integer.bitCount(storedVersion ^ readable) > 1)) {
       throw new UnsupportedFormatException(
           "%s is in format %s version %d of another release; this release reads version %d"
               .formatted(path, magic, storedVersion, version));

@@ -10,7 +10,6 @@ import io.crosscut.platform.codec.Hashes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -87,7 +86,9 @@ final class LogFormat {
   }
 
   static Path getSegmentPath(Path directory, long basePosition) {
-    return directory.resolve(String.format(Locale.ROOT, "%019d.log", basePosition));
+    // Each read of a fingerprint calls this, and String.format would take longer than that read.
+    String digits = Long.toString(basePosition);
+    return directory.resolve("0".repeat(19 - digits.length()) + digits + ".log");
   }
 
   static boolean isSegment(Path file) {

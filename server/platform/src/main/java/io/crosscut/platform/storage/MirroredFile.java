@@ -115,7 +115,7 @@ public record MirroredFile<T>(Disk disk, Path path, FileFormat format, Class<T> 
     try (DiskFile file = disk.openForReading(path)) {
       file.read(header, 0);
     }
-    return !format.hasCborVersion(header);
+    return format.findStoredVersion(header) == format.version();
   }
 
   private Optional<T> readIfIntact(Path file) throws IOException {

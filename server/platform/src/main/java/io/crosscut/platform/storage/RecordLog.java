@@ -36,6 +36,12 @@ public final class RecordLog implements Closeable {
    */
   private static final long CACHED_TAIL_BYTES = 32 << 20;
 
+  /**
+   * A log that reuses its segments reuses their pages too, and evicts nothing up to this size. A
+   * reader that a slow disk has delayed then adds no reads to that disk; see journal/slow-disk.md.
+   */
+  private static final long MAX_CACHED_REUSED_BYTES = 768 << 20;
+
   private static final long EVICTION_STEP_BYTES = 4 << 20;
 
   /** A larger batch is synced in parts, so that the page cache does not grow with it. */
@@ -261,6 +267,11 @@ public final class RecordLog implements Closeable {
     return append(body, 0, body.length);
   }
 
+  /** Makes all appended entries readable. A power loss can discard them until {@link #sync}. */
+  public void flush() throws IOException {
+    writeBufferedEntries();
+  }
+
   /** Makes all appended entries durable. */
   public void sync() throws IOException {
     if (syncedPosition == endPosition) {
@@ -273,7 +284,7 @@ public final class RecordLog implements Closeable {
     long evictablePosition = endPosition - CACHED_TAIL_BYTES;
     if (evictablePosition
         >= Math.max(evictedPosition, basePositions.last()) + EVICTION_STEP_BYTES) {
-      segment.evictCache(getFileOffset(evictablePosition));
+      evictCacheBefore(evictablePosition);
       evictedPosition = evictablePosition;
     }
   }
@@ -334,7 +345,7 @@ public final class RecordLog implements Closeable {
       zeroedPosition = 0;
     }
     if (getFileOffset(endPosition) >= EVICTION_STEP_BYTES) {
-      segment.evictCache(getFileOffset(endPosition));
+      evictCacheBefore(endPosition);
     }
     segment.close();
     if (spares == null) {
@@ -373,6 +384,12 @@ public final class RecordLog implements Closeable {
     unwritten.clear();
     if (preallocates && endPosition > zeroedPosition) {
       writeZeros();
+    }
+  }
+
+  private void evictCacheBefore(long position) {
+    if (spares == null || endPosition - getStartPosition() > MAX_CACHED_REUSED_BYTES) {
+      segment.evictCache(getFileOffset(position));
     }
   }
 

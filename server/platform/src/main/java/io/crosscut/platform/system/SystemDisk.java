@@ -3,12 +3,14 @@ package io.crosscut.platform.system;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -17,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 
 /** The operating system's file system. */
@@ -39,6 +43,15 @@ public final class SystemDisk implements Disk {
   @Override
   public boolean hasOtherLinks(Path file) throws IOException {
     return (int) Files.getAttribute(file, "unix:nlink") > 1;
+  }
+
+  @Override
+  public boolean isSameDevice(Path first, Path second) {
+    try {
+      return Files.getAttribute(first, "unix:dev").equals(Files.getAttribute(second, "unix:dev"));
+    } catch (IOException absentOrInaccessible) {
+      return false;
+    }
   }
 
   @Override
@@ -79,7 +92,9 @@ public final class SystemDisk implements Disk {
 
   @Override
   public long getFreeBytes(Path directory) throws IOException {
-    return Files.getFileStore(directory).getUsableSpace();
+    // Files.getFileStore parses the mount table, but only it distinguishes an error from 0.
+    long freeBytes = directory.toFile().getUsableSpace();
+    return freeBytes > 0 ? freeBytes : Files.getFileStore(directory).getUsableSpace();
   }
 
   @Override
@@ -94,5 +109,23 @@ public final class SystemDisk implements Disk {
     }
     channel.close();
     return Optional.empty();
+  }
+
+  @Override
+  public void awaitUnlock(Path file, long timeoutNanos) throws IOException {
+    // close() returns only when the descriptor is closed, even if the timer has begun that. A later
+    // close of it would release a lock that the caller has taken meanwhile.
+    try (FileChannel channel = FileChannel.open(file, WRITE, CREATE)) {
+      CompletableFuture.delayedExecutor(timeoutNanos, NANOSECONDS, Runnable::run)
+          .execute(new FutureTask<>(() -> closeChannel(channel)));
+      var _ = channel.lock();
+    } catch (ClosedChannelException | OverlappingFileLockException timedOutOrOwnLock) {
+      // The caller tests the lock in any case.
+    }
+  }
+
+  private static boolean closeChannel(FileChannel channel) throws IOException {
+    channel.close();
+    return true;
   }
 }

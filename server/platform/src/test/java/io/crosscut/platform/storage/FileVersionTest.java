@@ -17,6 +17,8 @@ import java.util.HexFormat;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The identity files of earlier and later releases. */
 class FileVersionTest {
@@ -33,9 +35,12 @@ class FileVersionTest {
   private final Disk disk = new SystemDisk();
   @TempDir Path directory;
 
-  @Test
-  void correctsAnyFlippedBitOfAFileOfRelease1() throws IOException {
-    byte[] content = writeIdentity(1, CBOR_BODY);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7})
+  void correctsAnyFlippedBitOfEachReleasedVersion(int version) throws IOException {
+    byte[] content =
+        writeIdentity(
+            version, version == 1 ? CBOR_BODY : BinaryCodec.encode(OWNER, Identity.class));
     for (int bit = 0; bit < content.length * Byte.SIZE; bit++) {
       byte[] damaged = content.clone();
       damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
@@ -57,6 +62,19 @@ class FileVersionTest {
 
     assertThatThrownBy(() -> new FileFormat("XIDN", 1).openForReading(disk, getFile()))
         .isInstanceOf(UnsupportedFormatException.class);
+    assertThat(DataDirectory.readIdentity(disk, directory)).contains(OWNER);
+  }
+
+  @Test
+  void makesADirectoryUnreadableForRelease2BeforeItIsUsed() throws IOException {
+    FileFormat release2Format = new FileFormat("XIDN", 2, 1);
+    MirroredFile<Identity> release2File =
+        new MirroredFile<>(disk, getFile(), release2Format, Identity.class);
+    release2File.writeValue(OWNER);
+
+    DataDirectory.lock(disk, directory, OWNER).close();
+
+    assertThatThrownBy(release2File::readValue).isInstanceOf(UnsupportedFormatException.class);
     assertThat(DataDirectory.readIdentity(disk, directory)).contains(OWNER);
   }
 

@@ -41,7 +41,10 @@ public record ClusterConfig(
     @JsonIgnore List<? extends SourceConfig> sources,
     @JsonProperty("agent") List<AgentConfig> agents,
     @Nullable LinkConfig link,
-    @Nullable TlsConfig tls)
+    @Nullable TlsConfig tls,
+    @Nullable ScheduleConfig schedule,
+    @Nullable ArchiveConfig archive,
+    @JsonProperty("host") List<HostConfig> hosts)
     implements ClusterView {
 
   /** The replica group that keeps the catalog, and the default of every {@code group} key. */
@@ -52,6 +55,38 @@ public record ClusterConfig(
 
   /** A majority of a group. Any two majorities share a node. */
   public static final int QUORUM = GROUP_SIZE / 2 + 1;
+
+  /** Creates a configuration without the tables about long-term history. */
+  public ClusterConfig(
+      UUID clusterId,
+      @Nullable Integer timeline,
+      @Nullable Integer epochIntervalMs,
+      @Nullable Integer maxClockErrorMs,
+      @Nullable Double retentionS,
+      @Nullable Path controlDirectory,
+      List<CoordinatorConfig> coordinators,
+      List<StandbyConfig> standbys,
+      List<? extends SourceConfig> sources,
+      List<AgentConfig> agents,
+      @Nullable LinkConfig link,
+      @Nullable TlsConfig tls) {
+    this(
+        clusterId,
+        timeline,
+        epochIntervalMs,
+        maxClockErrorMs,
+        retentionS,
+        controlDirectory,
+        coordinators,
+        standbys,
+        sources,
+        agents,
+        link,
+        tls,
+        null,
+        null,
+        List.of());
+  }
 
   /** Returns a configuration that sets only {@code cluster_id} and the node tables. */
   public static ClusterConfig createWithDefaults(
@@ -77,7 +112,10 @@ public record ClusterConfig(
         sources,
         agents,
         link,
-        newTls);
+        newTls,
+        schedule,
+        archive,
+        hosts);
   }
 
   public ClusterConfig withAgents(List<AgentConfig> newAgents) {
@@ -93,7 +131,10 @@ public record ClusterConfig(
         sources,
         newAgents,
         link,
-        tls);
+        tls,
+        schedule,
+        archive,
+        hosts);
   }
 
   public ClusterConfig withSources(List<? extends SourceConfig> newSources) {
@@ -109,7 +150,79 @@ public record ClusterConfig(
         newSources,
         agents,
         link,
-        tls);
+        tls,
+        schedule,
+        archive,
+        hosts);
+  }
+
+  public ClusterConfig withHistory(
+      @Nullable ScheduleConfig newSchedule, @Nullable ArchiveConfig newArchive) {
+    return new ClusterConfig(
+        clusterId,
+        timeline,
+        epochIntervalMs,
+        maxClockErrorMs,
+        retentionS,
+        controlDirectory,
+        coordinators,
+        standbys,
+        sources,
+        agents,
+        link,
+        tls,
+        newSchedule,
+        newArchive,
+        hosts);
+  }
+
+  /** Returns a copy with the tables about long-term history of {@code other}. */
+  public ClusterConfig withHistoryOf(ClusterConfig other) {
+    return withHistory(other.schedule, other.archive);
+  }
+
+  public ClusterConfig withHosts(List<HostConfig> newHosts) {
+    return new ClusterConfig(
+        clusterId,
+        timeline,
+        epochIntervalMs,
+        maxClockErrorMs,
+        retentionS,
+        controlDirectory,
+        coordinators,
+        standbys,
+        sources,
+        agents,
+        link,
+        tls,
+        schedule,
+        archive,
+        newHosts);
+  }
+
+  /** Returns a configuration whose commands use the key of the operator {@code name}. */
+  public ClusterConfig withOperator(String name) {
+    return withTls(new TlsConfig(getTlsDirectory(), name));
+  }
+
+  public HostConfig getHost(String name) {
+    return hosts.stream()
+        .filter(host -> host.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new UsageException(
+                    "the configuration has no [[host]] named '%s'; use one of %s"
+                        .formatted(name, hosts.stream().map(HostConfig::name).toList())));
+  }
+
+  public List<HostConfig> listHosts(String region) {
+    return hosts.stream().filter(host -> host.getRegion().equals(region)).toList();
+  }
+
+  /** Returns the regions of the {@code [[host]]} tables. */
+  public List<String> listRegions() {
+    return hosts.stream().map(HostConfig::getRegion).distinct().toList();
   }
 
   /** Returns the directory of keys and certificates. {@link ConfigFiles#read} sets its default. */
@@ -169,14 +282,19 @@ public record ClusterConfig(
         .toList();
   }
 
-  /** Returns the host of each node and source by name. An agent runs on the host of its source. */
+  /**
+   * Returns the host of each node and source by name. An agent without {@code host} runs on that of
+   * its source.
+   */
   public Map<String, String> indexHostsByNode() {
     Map<String, String> hosts = new HashMap<>();
     for (NodeConfig node : listNodes()) {
       node.findAddress().ifPresent(address -> hosts.put(node.name(), address.host()));
     }
     sources.forEach(source -> hosts.put(source.name(), source.getHost()));
-    agents.forEach(agent -> hosts.put(agent.name(), requireNonNull(hosts.get(agent.source()))));
+    agents.forEach(
+        agent ->
+            hosts.put(agent.name(), requireNonNullElse(agent.host(), hosts.get(agent.source()))));
     return hosts;
   }
 
@@ -208,7 +326,12 @@ public record ClusterConfig(
     return getNode(agents, "[[agent]]", name);
   }
 
-  /** Returns the agent that backs up {@code source}, if there is one. */
+  /** Returns the agents that back up {@code source}. Only an external source has several. */
+  public List<AgentConfig> listAgentsOf(String source) {
+    return agents.stream().filter(agent -> agent.source().equals(source)).toList();
+  }
+
+  /** Returns the first of {@link #listAgentsOf}. */
   public Optional<AgentConfig> findAgentOf(String source) {
     return agents.stream().filter(agent -> agent.source().equals(source)).findFirst();
   }

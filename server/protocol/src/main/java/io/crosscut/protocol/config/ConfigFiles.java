@@ -64,13 +64,28 @@ public final class ConfigFiles {
 
   /** Writes {@code config} with one table for each node, for operators to edit. */
   public static void write(Disk disk, Path file, ClusterConfig config) throws IOException {
+    AtomicFiles.replace(disk, file, UTF_8.encode(formatText(config)));
+  }
+
+  /**
+   * Returns the configuration in {@code text}, which is from {@link #formatText} and has absolute
+   * paths.
+   */
+  public static ClusterConfig parseText(String text) {
+    return TomlFiles.parseText(
+        text, Path.of(FILE_NAME), ClusterConfig.class, ConfigFiles::parseConfig);
+  }
+
+  /** Returns the content that {@link #write} gives a file. */
+  public static String formatText(ClusterConfig config) {
     StringBuilder text = new StringBuilder();
     ObjectNode root = TomlFiles.MAPPER.valueToTree(config);
     SourceTables.addSources(root, config.sources());
     // The agents follow the sources that they name.
-    Stream.of("agent", "link", "tls").forEach(table -> root.set(table, root.remove(table)));
+    Stream.of("agent", "host", "link", "tls", "schedule", "archive")
+        .forEach(table -> root.set(table, root.remove(table)));
     appendTable(text, "", root);
-    AtomicFiles.replace(disk, file, UTF_8.encode(text.toString()));
+    return text.toString();
   }
 
   /** Jackson's TOML generator writes tables inline only, on one line. */

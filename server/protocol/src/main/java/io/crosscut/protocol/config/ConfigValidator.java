@@ -29,7 +29,8 @@ final class ConfigValidator {
   private final ClusterConfig config;
   private final Map<String, String> keysByName = new HashMap<>();
   private final Map<String, String> keysByStream = new HashMap<>();
-  private final Map<String, String> keysByAgentSource = new HashMap<>();
+  private final Map<String, AgentConfig> firstAgentsBySource = new HashMap<>();
+  private final Map<String, String> keysByAgentBaseName = new HashMap<>();
 
   private ConfigValidator(ClusterConfig config) {
     this.config = config;
@@ -50,6 +51,18 @@ final class ConfigValidator {
     if (config.link() != null) {
       validator.validateLink(config.link());
     }
+    if (config.archive() != null) {
+      config.archive().validateKeys(config);
+    }
+    if (config.schedule() != null) {
+      config.schedule().validateKeys();
+    }
+    for (int index = 0; index < config.hosts().size(); index++) {
+      String key = "host[" + index + "].name";
+      validateName(key, config.hosts().get(index).name());
+      requireUnique(validator.keysByName, key, config.hosts().get(index).name());
+    }
+    HostValidator.validate(config);
     HostResources.requireNoCollision(config, nodesByTable);
   }
 
@@ -109,11 +122,51 @@ final class ConfigValidator {
     }
   }
 
+  private void validateAgent(String table, AgentConfig agent) {
+    boolean isOnServiceHost =
+        config.listSourceNodes().stream().anyMatch(node -> node.name().equals(agent.source()));
+    if (agent.host() != null) {
+      require(
+          !isOnServiceHost,
+          table + ".host",
+          "is set, but the agent of '%s' runs on the host of that service; remove the key",
+          agent.source());
+      HostResources.validateHost(table + ".host", agent.host());
+    }
+    AgentConfig first = firstAgentsBySource.putIfAbsent(agent.source(), agent);
+    if (first == null) {
+      requireUnique(keysByAgentBaseName, table + ".name", agent.getBaseName());
+      return;
+    }
+    require(
+        !isOnServiceHost,
+        table + ".source",
+        "repeats '%s' of agent '%s'; only an external source can have several agents",
+        agent.source(),
+        first.name());
+    require(
+        agent.getBaseName().equals(first.getBaseName()),
+        table + ".name",
+        "is '%s', but '%s' is an agent of the same source; name it '%s.SUFFIX'",
+        agent.name(),
+        first.name(),
+        first.getBaseName());
+    require(
+        agent.getGroup() == first.getGroup(),
+        table + ".group",
+        "is %s, but agent '%s' of the same source has group %s; make them equal",
+        agent.getGroup(),
+        first.name(),
+        first.getGroup());
+  }
+
   private void validateNode(String table, NodeConfig node) {
-    validateName(table + ".name", node.name());
+    if (!(node instanceof AgentConfig && AgentNames.SYNTAX.matcher(node.name()).matches())) {
+      validateName(table + ".name", node.name());
+    }
     requireUnique(keysByName, table + ".name", node.name());
     switch (node) {
-      case AgentConfig agent -> requireUnique(keysByAgentSource, table + ".source", agent.source());
+      case AgentConfig agent -> validateAgent(table, agent);
       case StandbyConfig standby -> {
         requireAtLeast(table + ".group", standby.group(), 1);
         requireAtLeast(table + ".disk_limit_bytes", standby.diskLimitBytes(), MIN_LIMIT_BYTES);
@@ -170,7 +223,7 @@ final class ConfigValidator {
     sourcesByTable.forEach(
         (table, source) ->
             require(
-                keysByAgentSource.containsKey(source.name()),
+                firstAgentsBySource.containsKey(source.name()),
                 table,
                 "has no agent; add an [[agent]] with source = \"%s\"",
                 source.name()));

@@ -42,6 +42,7 @@ enum DurationKey {
    */
   static void convertDurations(JsonNode root) {
     Stream.of(values()).forEach(duration -> duration.convertValue(root, ""));
+    RETENTION.convertValue(root.path("archive"), "archive.");
   }
 
   /** Acts like {@link #convertDurations} on the durations that are components of {@code type}. */

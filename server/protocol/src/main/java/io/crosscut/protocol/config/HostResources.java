@@ -92,21 +92,29 @@ final class HostResources {
                     address -> listeners.add(new Listener(table + ".wait_address", address)));
           }
         });
+    for (int index = 0; index < config.hosts().size(); index++) {
+      listeners.add(
+          new Listener("host[" + index + "].address", config.hosts().get(index).address()));
+    }
     if (config.link() != null) {
       listeners.add(new Listener("link.control_address", config.link().controlAddress()));
     }
     return listeners;
   }
 
-  private void addListener(Listener listener) {
-    String host = listener.address().host();
+  static void validateHost(String key, String host) {
     if (!HOST_SYNTAX.matcher(host).matches()) {
       throw new InvalidKeyException(
-          listener.key(),
+          key,
           "has the invalid host '"
               + host
               + "'; write an IP address, or a name of ASCII letters, digits, '.' and '-'");
     }
+  }
+
+  private void addListener(Listener listener) {
+    String host = listener.address().host();
+    validateHost(listener.key(), host);
     List<Listener> listeners =
         listenersByPort.computeIfAbsent(listener.address().port(), _ -> new ArrayList<>());
     for (Listener other : listeners) {

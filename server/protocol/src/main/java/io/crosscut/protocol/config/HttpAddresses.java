@@ -20,16 +20,26 @@ public final class HttpAddresses {
   public static List<Address> listAddresses(ClusterConfig config, NodeConfig node) {
     Address address = node.httpAddress();
     if (address == null) {
-      int index =
-          config.listNodes().stream()
-              .filter(other -> other.getRole() == node.getRole())
-              .toList()
-              .indexOf(node);
-      address = new Address("127.0.0.1", getDefaultPort(node.getRole(), index));
+      address = new Address("127.0.0.1", getDefaultPort(config, node));
     }
     return node.getRole() == Role.AGENT
         ? List.of(address, new Address(address.host(), address.port() + 1))
         : List.of(address);
+  }
+
+  /** Returns whether other hosts can reach the metrics of {@code node}. */
+  public static boolean isExposed(NodeConfig node) {
+    Address address = node.httpAddress();
+    return address != null && !SharedHosts.isLoopback(address.host());
+  }
+
+  public static int getDefaultPort(ClusterConfig config, NodeConfig node) {
+    return getDefaultPort(
+        node.getRole(),
+        config.listNodes().stream()
+            .filter(other -> other.getRole() == node.getRole())
+            .toList()
+            .indexOf(node));
   }
 
   /** Returns the default port of the node at {@code index} among the tables of {@code role}. */

@@ -50,10 +50,11 @@ public interface NodeConfig {
   /**
    * An {@code [[agent]]} table.
    *
-   * @param source the name of a source on the same host
+   * @param source the name of a source
    * @param group the replica group that is to save the source
    * @param inheritedBreak describes a break that flagged the cut from which the source was promoted
    * @param promotedEmpty the source had no data in that cut
+   * @param host where the agent of an external source runs; the host of the source if null
    */
   record AgentConfig(
       String name,
@@ -62,8 +63,22 @@ public interface NodeConfig {
       @Nullable Integer group,
       @Nullable Address httpAddress,
       @Nullable String inheritedBreak,
-      @Nullable Boolean promotedEmpty)
+      @Nullable Boolean promotedEmpty,
+      @Nullable String host)
       implements NodeConfig {
+
+    /** Creates a table without {@code host}. */
+    public AgentConfig(
+        String name,
+        String source,
+        Path dataDirectory,
+        @Nullable Integer group,
+        @Nullable Address httpAddress,
+        @Nullable String inheritedBreak,
+        @Nullable Boolean promotedEmpty) {
+      this(name, source, dataDirectory, group, httpAddress, inheritedBreak, promotedEmpty, null);
+    }
+
     /** Creates a table without the keys that a promotion writes. */
     public AgentConfig(
         String name,
@@ -97,7 +112,13 @@ public interface NodeConfig {
           group,
           httpAddress,
           inheritedBreak,
-          /* promotedEmpty= */ true);
+          /* promotedEmpty= */ true,
+          host);
+    }
+
+    /** Returns the name under which the topology lists all agents of {@link #source}. */
+    public String getBaseName() {
+      return AgentNames.getBaseName(name);
     }
 
     public int getGroup() {

@@ -92,7 +92,9 @@ final class TomlErrors {
     if (error.getPath().size() > 1 && TomlFiles.hasKey(rootType, numericKey)) {
       return name + " is a top-level key, so move it above the first table";
     }
-    boolean acceptsSourceTables = rootType == ClusterConfig.class && error.getPath().size() == 1;
+    boolean acceptsSourceTables =
+        (rootType == ClusterConfig.class || rootType == DestinationFile.class)
+            && error.getPath().size() == 1;
     List<String> validKeys =
         Stream.concat(
                 // ClusterConfig.sources is a component, but no key.
@@ -109,7 +111,7 @@ final class TomlErrors {
         + " valid keys there are "
         + String.join(", ", validKeys)
         + (acceptsSourceTables
-            ? "; the table of another connector needs its jar (docs/connectors.md)"
+            ? "; the table of another connector needs its jar (docs/reference/connectors.md)"
             : "");
   }
 

@@ -95,7 +95,12 @@ public final class TomlFiles {
 
   /** Lets {@code parser} convert the file's tree, with a reader for {@code type}. */
   static <T> T parseFile(Path file, Class<?> type, BiFunction<ObjectNode, ObjectReader, T> parser) {
-    String text = readText(file);
+    return parseText(readText(file), file, type, parser);
+  }
+
+  /** Acts like {@link #parseFile} if {@code file} had the content {@code text}. */
+  static <T> T parseText(
+      String text, Path file, Class<?> type, BiFunction<ObjectNode, ObjectReader, T> parser) {
     try {
       return parser.apply(
           MAPPER.readTree(text).asObject(),

@@ -94,10 +94,6 @@ final class CoordinatorLink {
     }
   }
 
-  boolean isConnectedBelowProtocol(int version) {
-    return dialer.isConnected() && dialer.getProtocolVersion() < version;
-  }
-
   /** Discards the messages in flight. No listener receives a further event. */
   void close() {
     dialer.close();

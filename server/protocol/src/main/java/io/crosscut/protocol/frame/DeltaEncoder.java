@@ -3,7 +3,6 @@ package io.crosscut.protocol.frame;
 import io.crosscut.connector.source.BlobObject;
 import io.crosscut.connector.source.Dependencies;
 import io.crosscut.connector.source.Dependency;
-import io.crosscut.connector.source.DependencySet;
 import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
@@ -14,7 +13,6 @@ import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.protocol.frame.Transfer.BlobTransfer;
 import io.crosscut.protocol.frame.Transfer.FrameTransfer;
 import io.crosscut.protocol.marker.MarkerEntry;
-import io.crosscut.protocol.message.ShippingProtocol.Compression;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,7 +31,7 @@ public final class DeltaEncoder implements RecordSink {
   private final Consumer<BlobObject> blobConsumer = this::addBlob;
   private final CommitIndex.Builder commits = new CommitIndex.Builder();
   private final List<Long> commitFrameEnds = new ArrayList<>();
-  private final DependencySet dependencies = new DependencySet();
+  private final DeltaDependencies dependencies = new DeltaDependencies();
   private long epoch;
   private long previousChain;
   private int recordFrameCount;
@@ -54,8 +52,6 @@ public final class DeltaEncoder implements RecordSink {
 
   /** The number of leading {@link #transfers} that precede the last commit. */
   private int committedTransferCount;
-
-  private Compression compression = Compression.LZ4;
 
   /** Starts with the delta after {@code previous}, or with the sequence's first if it is null. */
   public DeltaEncoder(SequenceId sequence, long session, @Nullable DeltaManifest previous) {
@@ -100,11 +96,6 @@ public final class DeltaEncoder implements RecordSink {
   /** Returns the number of untracked writes in the generation's finished deltas. */
   public long getUntrackedWriteCount() {
     return finishedUntrackedCount;
-  }
-
-  /** Makes the next record frames smaller or cheaper. */
-  public void setMinimizesSize(boolean value) {
-    compression = value ? Compression.ZSTD : Compression.LZ4;
   }
 
   public int getTransferCount() {
@@ -184,8 +175,7 @@ public final class DeltaEncoder implements RecordSink {
               FrameSetId.forRecords(epoch, session),
               recordFrameCount++,
               frameContent.getArray(),
-              frameContent.getSize(),
-              compression);
+              frameContent.getSize());
       transfers.add(new FrameTransfer(epoch, frame));
       frameContent.clear();
     }

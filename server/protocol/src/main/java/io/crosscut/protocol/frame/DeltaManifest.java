@@ -91,15 +91,17 @@ public record DeltaManifest(
   }
 
   /**
-   * Marks the last part of a base.
+   * Marks the last part of a layer.
    *
    * @param delta the last delta that compaction folded into the base; null for a seeded base
    * @param runTable the runs up to {@code delta} (rule 23); null for a seeded base, whose first
    *     delta has them, and for a base of a release up to 2.0.0
+   * @param samples of an incremental layer and the layers below it, oldest first
    */
-  public record BaseEnd(@Nullable Delta delta, @Nullable CommitIndex runTable) {
+  public record BaseEnd(
+      @Nullable Delta delta, @Nullable CommitIndex runTable, List<LayerSample> samples) {
     public BaseEnd(@Nullable Delta delta) {
-      this(delta, null);
+      this(delta, null, List.of());
     }
   }
 

@@ -10,7 +10,6 @@ import io.crosscut.platform.codec.Hashes;
 import io.crosscut.protocol.message.ShippingProtocol.Compression;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import java.util.Arrays;
-import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
@@ -21,19 +20,13 @@ public final class Frames {
   public static final int TARGET_BYTES = 256 << 10;
 
   private static final int MAX_CONTENT_BYTES = 2 * RecordSink.MAX_RECORD_BYTES;
-  private static final int ZSTD_LEVEL = 1;
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
-
-  private static final ThreadLocal<byte[]> SCRATCH =
-      ThreadLocal.withInitial(() -> new byte[3 * TARGET_BYTES / 2]);
 
   private Frames() {}
 
   /**
-   * Loads zstd, which only the frames of a burst need, so that its absence shows at the start of a
-   * process and not during that burst. LZ4 falls back to Java code.
+   * Loads zstd, so that its absence shows at the start of a process. LZ4 falls back to Java code.
    */
   public static void loadCompressors() {
     try {
@@ -52,36 +45,16 @@ public final class Frames {
   /** Creates a frame from the first {@code length} bytes of {@code content}. */
   public static Frame encode(
       SequenceId sequence, FrameSetId set, int index, byte[] content, int length) {
-    return encode(sequence, set, index, content, length, Compression.LZ4);
-  }
-
-  /** Uses {@code preferred}, unless the content does not shrink. See journal/compression.md. */
-  static Frame encode(
-      SequenceId sequence,
-      FrameSetId set,
-      int index,
-      byte[] content,
-      int length,
-      Compression preferred) {
-    byte[] compressed = SCRATCH.get();
-    // Either compressor adds less than this to content that does not shrink.
-    int maxBytes = length + length / 128 + 1024;
-    if (compressed.length < maxBytes) {
-      compressed = new byte[maxBytes];
-    }
-    int compressedBytes =
-        switch (preferred) {
-          case NONE -> length;
-          case LZ4 -> COMPRESSOR.compress(content, 0, length, compressed, 0);
-          case ZSTD ->
-              Math.toIntExact(
-                  Zstd.compressByteArray(
-                      compressed, 0, compressed.length, content, 0, length, ZSTD_LEVEL));
+    FrameCompressor compressor = FrameCompressor.getThreadInstance();
+    Compression selected =
+        switch (set.kind()) {
+          case RECORDS, BLOB -> compressor.selectCompression(content, length);
+          // These are mostly hashes, and each standby decodes them several times.
+          case MANIFEST, COMMITS -> Compression.LZ4;
         };
-    boolean shrinks = compressedBytes < length;
-    Compression compression = shrinks ? preferred : Compression.NONE;
-    byte[] payload =
-        shrinks ? Arrays.copyOf(compressed, compressedBytes) : Arrays.copyOf(content, length);
+    byte[] compressed = compressor.tryCompress(selected, content, length);
+    Compression compression = compressed == null ? Compression.NONE : selected;
+    byte[] payload = compressed == null ? Arrays.copyOf(content, length) : compressed;
     return new Frame(
         sequence,
         set,

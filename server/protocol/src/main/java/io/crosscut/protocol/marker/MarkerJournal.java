@@ -33,8 +33,10 @@ public final class MarkerJournal implements Closeable {
   /** Every epoch that is a multiple of this has its position in memory. */
   private static final int INDEX_INTERVAL = 64;
 
-  private final RecordLog log;
-  private final LogReader reader;
+  private final Disk disk;
+  private final Path directory;
+  private RecordLog log;
+  private LogReader reader;
   private final TreeMap<Long, Long> positionsByEpoch = new TreeMap<>();
   private @Nullable MarkerEntry lastEntry;
   private long generation;
@@ -47,16 +49,36 @@ public final class MarkerJournal implements Closeable {
    * none if the last one is damaged, because that epoch must not get a second marker.
    */
   public MarkerJournal(Disk disk, Path agentDirectory) throws IOException {
-    Path directory = agentDirectory.resolve(DIRECTORY_NAME);
-    log =
-        RecordLog.openSkippingDamage(
-            disk,
-            directory,
-            SEGMENT_BYTES,
-            0,
-            entry -> indexEntry(decodeEntry(entry), entry.position()),
-            this::discardEntries);
+    this.disk = disk;
+    directory = agentDirectory.resolve(DIRECTORY_NAME);
+    log = openLog();
     reader = new LogReader(disk, directory);
+  }
+
+  private RecordLog openLog() throws IOException {
+    return RecordLog.openSkippingDamage(
+        disk,
+        directory,
+        SEGMENT_BYTES,
+        0,
+        entry -> indexEntry(decodeEntry(entry), entry.position()),
+        this::discardEntries);
+  }
+
+  /** Replaces all markers with {@code entries}, which start at any epoch. This is not atomic. */
+  public void replaceEntries(List<MarkerEntry> entries) throws IOException {
+    close();
+    disk.deleteRecursively(directory);
+    disk.syncDirectory(requireNonNull(directory.getParent()));
+    positionsByEpoch.clear();
+    lastEntry = null;
+    generation = 0;
+    isDamaged = false;
+    log = openLog();
+    reader = new LogReader(disk, directory);
+    MarkerEntry first = entries.getFirst();
+    indexEntry(first, log.append(BinaryCodec.encode(first, MarkerEntry.class)));
+    append(entries.subList(1, entries.size()));
   }
 
   /**
@@ -118,6 +140,17 @@ public final class MarkerJournal implements Closeable {
 
   /** Appends markers and makes them durable with one fsync. Only a new generation skips epochs. */
   public void append(List<MarkerEntry> entries) throws IOException {
+    bufferEntries(entries);
+    log.sync();
+  }
+
+  /** Appends markers that are durable elsewhere. A power loss can discard the last segment's. */
+  public void appendWithoutSync(List<MarkerEntry> entries) throws IOException {
+    bufferEntries(entries);
+    log.flush();
+  }
+
+  private void bufferEntries(List<MarkerEntry> entries) throws IOException {
     for (MarkerEntry entry : entries) {
       if (entry.generation() == generation
           ? entry.getEpoch() != getLastEpoch() + 1
@@ -127,7 +160,6 @@ public final class MarkerJournal implements Closeable {
       }
       indexEntry(entry, log.append(BinaryCodec.encode(entry, MarkerEntry.class)));
     }
-    log.sync();
   }
 
   /** See {@link RecordLog#prepareAppends}. */

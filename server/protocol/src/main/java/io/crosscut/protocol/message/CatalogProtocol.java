@@ -9,12 +9,14 @@ import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.metrics.AgeHistory;
 import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.Topology;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Read requests to a standby. Each request gets one reply, in any order. */
@@ -43,7 +45,8 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * Answered by {@link NodeReport} once the node's durable watermark reaches {@code awaitedEpoch},
    * or after {@code maxWaitMs}.
    *
-   * @param knownWatermark a watermark that another node reported, for this node to persist
+   * @param knownWatermark a watermark that another node reported, for this node to persist. Unless
+   *     the sender is a standby or an administrator, the node awaits it from a peer instead
    * @param detailed if false, the report omits what grows with the cluster: {@code sources}, {@code
    *     coordinators}, {@code promotion}, {@code versions} and {@code missingCuts}
    * @param historySeconds the length of the report's {@code ageHistory}
@@ -68,9 +71,22 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * other peer alone. Answered like {@link ReadLocalReport}, and repeated until that shows the
    * effect.
    */
-  record AcceptAbsence(String peer) implements Query {
-    public static final int MIN_PROTOCOL_VERSION = 4;
+  record AcceptAbsence(String peer) implements Query {}
+
+  /** Answered by {@link AuditEntries}. */
+  record ReadAuditLog() implements Query {}
+
+  /**
+   * Gives the audit log a command's own description of the data that it is about to read. A node
+   * records a read without one too. Answered by empty {@link AuditEntries}.
+   */
+  record DeclareRead(String action, String detail) implements Query {
+    /** Any other action needs an administrator. */
+    public static final Set<String> RESTORE_ACTIONS = Set.of("restore", "drill", "follow");
   }
+
+  /** A node's copy of the audit log. */
+  record AuditEntries(List<AuditEntry> entries) implements Answer {}
 
   /** Answered by {@link StoredTopology}. */
   record ReadTopology() implements Query {}
@@ -90,9 +106,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
   record ReadLastDelta(SequenceId sequence) implements Query {}
 
   /** Answered by {@link StoredTails}, also after the fence. */
-  record ReadTails(SequenceId sequence, String agent) implements Query {
-    public static final int MIN_PROTOCOL_VERSION = 4;
-  }
+  record ReadTails(SequenceId sequence, String agent) implements Query {}
 
   /** The ends of the log that agents have reported from the location of the last writer. */
   record StoredTails(List<Marker> tails) implements Answer {}
@@ -107,12 +121,19 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
   /**
    * Answered by {@link Verdicts}, for cut {@code epoch} of a generation.
    *
+   * @param connectionIds one for each proof of a token, whose MAC the node then verifies; none for
+   *     proofs that a service has verified
    * @param isDependencyCheck a standby asks for the verified dependencies of an unsaved cut
    */
-  record CheckProofs(SequenceId sequence, long epoch, List<Proof> proofs, boolean isDependencyCheck)
+  record CheckProofs(
+      SequenceId sequence,
+      long epoch,
+      List<Proof> proofs,
+      List<Long> connectionIds,
+      boolean isDependencyCheck)
       implements Query {
     public CheckProofs(SequenceId sequence, long epoch, List<Proof> proofs) {
-      this(sequence, epoch, proofs, false);
+      this(sequence, epoch, proofs, List.of(), false);
     }
   }
 
@@ -122,6 +143,8 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
     ABSENT,
     /** The cut's history has the fingerprint. */
     MATCHES,
+    /** The cut's history has the fingerprint, but no key of the standby verifies the MAC. */
+    UNAUTHENTIC,
     /** The standby has no fingerprint of that position. */
     UNKNOWN;
 
@@ -151,16 +174,14 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * @param coordinators the recent report of each coordinator that sent one
    * @param promotion the newest one in the node's catalog log
    * @param versions by name, of the node and of the senders of its recent reports
-   * @param peerConnectionAgesNanos by peer, the time since the node started or last opened the
-   *     connection for its state. A peer process that started later has not received that state
    * @param obstacle what keeps the node from recovering, and the remedy; it follows the node's name
-   * @param peerConnectionIds by peer, a value that changes whenever its connection age is reset;
-   *     empty before protocol 4
+   * @param peerConnectionIds by peer, a value that changes when the node starts, or opens the
+   *     connection for its state. A peer process that started later has not received that state
    * @param recoveredAfterFence the pending promotion may drop cuts of {@code watermark} although a
    *     second node has them, so this report confirms none
    * @param announcedEpoch the newest cut of {@code watermark} that the node knows a peer to have
-   *     persisted; null before protocol 4
-   * @param backupId 0 before protocol 4, and until the node's directory is bound to a backup
+   *     persisted; always set, but pinned as optional
+   * @param backupId 0 until the node's directory is bound to a backup
    * @param hasWithdrawnSeal a switchover was cancelled, and no later cut shows that the agents work
    * @param followerEpochs by host and directory, the last cut that each recent follower has leased
    */
@@ -176,7 +197,6 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       @Nullable Promotion promotion,
       AgeHistory ageHistory,
       Map<String, NodeVersion> versions,
-      Map<String, Long> peerConnectionAgesNanos,
       @Nullable String obstacle,
       Map<String, Long> peerConnectionIds,
       boolean recoveredAfterFence,
@@ -184,43 +204,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       long backupId,
       boolean hasWithdrawnSeal,
       Map<String, Long> followerEpochs)
-      implements Answer {
-    /** Creates a report without an obstacle. */
-    public NodeReport(
-        boolean recovering,
-        int timeline,
-        Watermark watermark,
-        StorageReport storage,
-        @Nullable Long provenAgeNanos,
-        @Nullable Long wallClockAgeNanos,
-        List<SourceReport> sources,
-        Map<String, CoordinatorReport> coordinators,
-        @Nullable Promotion promotion,
-        AgeHistory ageHistory,
-        Map<String, NodeVersion> versions,
-        Map<String, Long> peerConnectionAgesNanos) {
-      this(
-          recovering,
-          timeline,
-          watermark,
-          storage,
-          provenAgeNanos,
-          wallClockAgeNanos,
-          sources,
-          coordinators,
-          promotion,
-          ageHistory,
-          versions,
-          peerConnectionAgesNanos,
-          null,
-          Map.of(),
-          false,
-          null,
-          0,
-          false,
-          Map.of());
-    }
-  }
+      implements Answer {}
 
   /**
    * A node's disk, and the committed decisions that it has.
@@ -253,16 +237,50 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * @param chainBroken a delta of the newest generation does not continue the stored history
    * @param agent the agent's latest report; null if it has sent none recently
    * @param sentBytesPerS the recent rate of that report's {@code sentBytes}
+   * @param statesByAgent the state of each of the source's agents that has reported recently
    */
   record SourceReport(
       String source,
       IntervalSet reproducibleEpochs,
       boolean chainBroken,
       @Nullable AgentReport agent,
-      long sentBytesPerS) {}
+      long sentBytesPerS,
+      Map<String, AgentState> statesByAgent) {
+    /** Creates a report without {@code statesByAgent}. */
+    public SourceReport(
+        String source,
+        IntervalSet reproducibleEpochs,
+        boolean chainBroken,
+        @Nullable AgentReport agent,
+        long sentBytesPerS) {
+      this(source, reproducibleEpochs, chainBroken, agent, sentBytesPerS, Map.of());
+    }
+  }
 
-  /** The newest state before a cut that the node has: a base, or the empty state with no parts. */
-  record StoredStart(boolean found, long epoch, long partCount) implements Answer {}
+  /**
+   * The newest state before a cut that the node has.
+   *
+   * @param layers those of its base, in the order in which they apply; none for the empty state
+   * @param requestsEviction whether the node needs the archive to take over {@code layers}
+   */
+  record StoredStart(boolean found, long epoch, List<StoredLayer> layers, boolean requestsEviction)
+      implements Answer {
+    public StoredStart(boolean found, long epoch, List<StoredLayer> layers) {
+      this(found, epoch, layers, false);
+    }
+  }
+
+  /**
+   * A complete layer of a base.
+   *
+   * @param partCount 0 for an unsorted layer whose records the archive has only in their deltas
+   * @param initialChains the streams' hash chains before the first of those deltas
+   */
+  record StoredLayer(SequenceId sequence, long partCount, long[] initialChains) {
+    public StoredLayer(SequenceId sequence, long partCount) {
+      this(sequence, partCount, new long[0]);
+    }
+  }
 
   /**
    * The progress of a scrub.
@@ -279,6 +297,9 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       IntervalSet missingCuts,
       List<String> corruptObjects)
       implements Answer {}
+
+  /** The answer to any query that the role of the operator's key does not permit. */
+  record Denied(String reason) implements Answer {}
 
   /** The sources that the node's cuts cover. */
   record StoredTopology(Topology topology) implements Answer {}

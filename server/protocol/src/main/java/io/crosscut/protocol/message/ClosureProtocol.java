@@ -1,6 +1,8 @@
 package io.crosscut.protocol.message;
 
+import io.crosscut.connector.external.EndObserver;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
 import io.crosscut.externalclient.DependencyAccumulator;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
@@ -8,6 +10,7 @@ import io.crosscut.protocol.marker.ClosedMarker;
 import io.crosscut.protocol.marker.ClosureFindings;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rounds in which the coordinators' leader closes a cut of external sources (rules 25 to 28).
@@ -31,21 +34,61 @@ public sealed interface ClosureProtocol extends ProtocolMessage {
    * connection. It replaces the earlier one, and restarts the closure in progress.
    *
    * @param joinId differs from that of this process's earlier messages
+   * @param term the writer's term if it proposes markers, and otherwise 0
+   * @param hasStandbyVotes the standbys have just confirmed {@code closedEpoch}
+   * @param closedEpoch the newest epoch whose marker any agent of the source may have shipped
+   * @param observesEnds whether each closure must start with an {@link ObserveEnds}
    */
-  record JoinClosure(long joinId, long generation, long markerEpoch) implements ClosureProtocol {}
+  record JoinClosure(
+      long joinId,
+      long generation,
+      long markerEpoch,
+      long term,
+      boolean hasStandbyVotes,
+      long closedEpoch,
+      boolean observesEnds)
+      implements ClosureProtocol {}
+
+  /** From the leader, after all markers that its log has for a {@link JoinClosure}. */
+  record JoinConfirmed(long joinId) implements ClosureProtocol {}
+
+  /** From the leader to the candidates of a source whose writer is absent or has not replied. */
+  record ClosureDelayed(long delayNanos) implements ClosureProtocol {}
+
+  /**
+   * From a writer whose source thread works without a pause or a failure, and then from the leader
+   * to the candidates.
+   */
+  record WriterBusy() implements ClosureProtocol {}
 
   /** From an agent that cannot continue its generation. */
   record LeaveClosure() implements ClosureProtocol {}
+
+  /** From the leader, before it asks any source for a proposal. See {@link EndObserver}. */
+  record ObserveEnds(long joinId, long closureId) implements ClosureProtocol {}
+
+  /** The reply to {@link ObserveEnds}. */
+  record EndsObserved(long closureId, Position ends) implements ClosureProtocol {}
 
   /**
    * From the leader: asks for the ends of the source's streams, as the markers of {@code
    * firstEpoch} to {@code lastEpoch}. It follows every {@link MarkersClosed} that the leader has
    * for the source.
    *
-   * @param includesAllItems whether this is the first cut after a seeding
+   * @param includesAllItems whether the cut follows writes whose tokens are gone
+   * @param committedEpoch the last epoch of the source's newest marker in the leader's log, or 0
+   * @param committedBeforeMicros the {@link ClosedMarker#closedBeforeMicros} of that marker
+   * @param observedEnds those of this closure's {@link EndsObserved}, if the source has sent one
    */
   record ProposeMarker(
-      long joinId, long closureId, long firstEpoch, long lastEpoch, boolean includesAllItems)
+      long joinId,
+      long closureId,
+      long firstEpoch,
+      long lastEpoch,
+      boolean includesAllItems,
+      long committedEpoch,
+      long committedBeforeMicros,
+      @Nullable Position observedEnds)
       implements ClosureProtocol {}
 
   /** From the leader: asks to include {@code required}, and to report further dependencies. */
@@ -58,7 +101,8 @@ public sealed interface ClosureProtocol extends ProtocolMessage {
    * @param dependencies those of the writes before {@code marker} that no earlier reply has covered
    * @param isComplete whether the replies have covered all those writes
    * @param findings the total of this closure
-   * @param savedEpoch the newest cut that the agent knows to be saved
+   * @param shippedEpoch the source's newest delta that two standbys have
+   * @param previousClosedBeforeMicros see {@link ClosedMarker}, also for {@code snapshotMarker}
    */
   record MarkerProposal(
       long closureId,
@@ -67,7 +111,9 @@ public sealed interface ClosureProtocol extends ProtocolMessage {
       byte[] dependencies,
       boolean isComplete,
       ClosureFindings findings,
-      long savedEpoch)
+      long shippedEpoch,
+      long previousClosedBeforeMicros,
+      @Nullable Marker snapshotMarker)
       implements ClosureProtocol {}
 
   /** From any coordinator: committed markers of the agent's source, in epoch order. */

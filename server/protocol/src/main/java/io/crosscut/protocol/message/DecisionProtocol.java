@@ -3,6 +3,7 @@ package io.crosscut.protocol.message;
 import io.crosscut.protocol.topology.HistoryBreak;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,8 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
    *     write
    * @param dropsLostCuts whether {@code finalWatermark} omits saved cuts of which no reachable
    *     standby had an intact copy
+   * @param placement the hosts that serve {@code timeline}; null if one directory does
+   * @param rewinds those of this promotion and all earlier ones, in their order
    */
   record Promotion(
       int timeline,
@@ -58,12 +61,68 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
       UUID ownerId,
       String location,
       boolean sealed,
-      boolean dropsLostCuts) {
+      boolean dropsLostCuts,
+      @Nullable HostPlacement placement,
+      List<Rewind> rewinds) {
+    /** Data of release 1.0.0 has no {@code rewinds}. */
+    public Promotion {
+      rewinds = Objects.requireNonNullElse(rewinds, List.of());
+    }
+
+    public Promotion(
+        int timeline,
+        Watermark finalWatermark,
+        UUID ownerId,
+        String location,
+        boolean sealed,
+        boolean dropsLostCuts,
+        @Nullable HostPlacement placement) {
+      this(
+          timeline, finalWatermark, ownerId, location, sealed, dropsLostCuts, placement, List.of());
+    }
+
+    public Promotion(
+        int timeline,
+        Watermark finalWatermark,
+        UUID ownerId,
+        String location,
+        boolean sealed,
+        boolean dropsLostCuts) {
+      this(timeline, finalWatermark, ownerId, location, sealed, dropsLostCuts, null);
+    }
+
     public Promotion(
         int timeline, Watermark finalWatermark, UUID ownerId, String location, boolean sealed) {
       this(timeline, finalWatermark, ownerId, location, sealed, false);
     }
+
+    public Promotion withPlacement(HostPlacement newPlacement) {
+      return new Promotion(
+          timeline,
+          finalWatermark,
+          ownerId,
+          location,
+          sealed,
+          dropsLostCuts,
+          newPlacement,
+          rewinds);
+    }
+
+    /** Returns the cut that {@code timeline} continues. */
+    public long getEpoch() {
+      return isRewind() ? rewinds.getLast().epoch() : finalWatermark.epoch();
+    }
+
+    public boolean isRewind() {
+      return !rewinds.isEmpty() && rewinds.getLast().timeline() == timeline;
+    }
   }
+
+  /**
+   * {@code timeline} continues cut {@code epoch}. The later cuts up to {@code finalEpoch} stay
+   * saved, but production lacks their writes.
+   */
+  record Rewind(int timeline, long epoch, long finalEpoch) {}
 
   /** The content of a request. */
   sealed interface Operation {
@@ -79,8 +138,18 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   /** A linearizable read. */
   record ReadCatalog() implements LogOperation {}
 
-  /** Exempts a restorable cut from expiry. */
-  record PlaceHold(long epoch) implements LogOperation {}
+  /**
+   * Exempts a restorable cut from expiry. See {@link HoldTerms} for the other components.
+   *
+   * @param label if it is empty, an existing hold keeps its label
+   */
+  record PlaceHold(long epoch, String label, long endsAtMs, long durationMs)
+      implements LogOperation {
+    /** Creates a hold that lasts until it is released. */
+    public PlaceHold(long epoch) {
+      this(epoch, "", 0, 0);
+    }
+  }
 
   /**
    * Removes a hold unless it was placed after {@link Retention#version} {@code version}, so that a
@@ -94,6 +163,14 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
 
   /** Sets the effective retention. The leader's configuration must have the same value. */
   record SetRetention(long periodMs) implements LogOperation {}
+
+  /**
+   * Sets the effective retention of the archive, or detaches the archive if {@code periodMs} is 0.
+   * The leader's configuration must agree.
+   *
+   * @param abandonsEvictedCuts detaches even if earlier cuts on the standbys need evicted layers
+   */
+  record SetArchiveRetention(long periodMs, boolean abandonsEvictedCuts) implements LogOperation {}
 
   /** Removes the flags of earlier generations' breaks from the cuts after {@code epoch}. */
   record AcknowledgeBreaks(long epoch) implements LogOperation {}
@@ -115,6 +192,9 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
   /** Removes a lease. */
   record ReleaseLease(long id) implements LogOperation {}
 
+  /** Removes the follower at {@code location} from status, until it renews a lease. */
+  record RemoveFollower(String location) implements LogOperation {}
+
   /**
    * Has no effect if the timeline already has a promotion.
    *
@@ -131,6 +211,15 @@ public sealed interface DecisionProtocol extends ProtocolMessage {
       this(promotion, null, false);
     }
   }
+
+  /** Applies {@link HostPlacement#replaceWith}, unless {@code timeline} has ended. */
+  record ReplacePlacement(int timeline, HostPlacement placement) implements LogOperation {}
+
+  /** Applies {@link HostPlacement#finalizeNumber}, unless {@code timeline} has ended. */
+  record FinalizePlacement(int timeline, int number) implements LogOperation {}
+
+  /** Applies {@link HostPlacement#activateHost}, unless {@code timeline} has ended. */
+  record ActivateHost(int timeline, String hostName) implements LogOperation {}
 
   /**
    * Makes one node refuse the timelines below {@code timeline}. Answered by {@link Fenced}.

@@ -106,6 +106,7 @@ public sealed interface EpochProtocol extends ProtocolMessage {
    *     omit
    * @param backupId see {@link SessionProtocol.StoredHistory}
    * @param decisions null unless the sender has one that its topology lacks
+   * @param overloadedAtEpoch the first unsaved epoch while the sender is short of CPU, and else 0
    */
   record StandbyBeacon(
       ClockReading reading,
@@ -114,7 +115,8 @@ public sealed interface EpochProtocol extends ProtocolMessage {
       long topologyEpoch,
       List<Integer> incompleteGroups,
       long backupId,
-      @Nullable CatalogDecisions decisions)
+      @Nullable CatalogDecisions decisions,
+      long overloadedAtEpoch)
       implements EpochProtocol {}
 
   /**
@@ -123,16 +125,20 @@ public sealed interface EpochProtocol extends ProtocolMessage {
    * @param state {@code leader}, {@code follower} or {@code recovering}
    * @param awaitedStandbys describes the standbys without which this leader opens no epoch
    * @param obstacle why this coordinator refuses the standbys, and the remedy
+   * @param awaitedSources the external sources whose markers this leader is waiting for
+   * @param extraIntervalCount see {@link EpochRecord}; a leader includes those of the open epoch
    */
   record CoordinatorReport(
       String state,
       long term,
       long openEpoch,
       List<String> awaitedStandbys,
-      @Nullable String obstacle)
+      @Nullable String obstacle,
+      List<String> awaitedSources,
+      long extraIntervalCount)
       implements EpochProtocol {
     public CoordinatorReport(String state, long term, long openEpoch) {
-      this(state, term, openEpoch, List.of(), null);
+      this(state, term, openEpoch, List.of(), null, List.of(), 0);
     }
   }
 }

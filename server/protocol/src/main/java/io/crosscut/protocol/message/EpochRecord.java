@@ -13,9 +13,21 @@ import java.util.UUID;
  * @param openedAtMicros the leader's wall clock before it proposed the record
  * @param topologyEpoch the version of the topology that applies in this epoch
  * @param standbyClocks readings that each standby's clock had certainly reached before the proposal
+ * @param extraIntervalCount the epoch intervals by which overloads have lengthened all earlier
+ *     epochs. Added to {@code epoch}, it measures time in intervals, without any wall clock
  */
 public record EpochRecord(
-    long epoch, long openedAtMicros, long topologyEpoch, List<ClockReading> standbyClocks) {
+    long epoch,
+    long openedAtMicros,
+    long topologyEpoch,
+    List<ClockReading> standbyClocks,
+    long extraIntervalCount) {
+  /** Creates a record that follows no overload. */
+  public EpochRecord(
+      long epoch, long openedAtMicros, long topologyEpoch, List<ClockReading> standbyClocks) {
+    this(epoch, openedAtMicros, topologyEpoch, standbyClocks, 0);
+  }
+
   /** Returns a copy whose clock readings are {@code nanos} earlier. */
   public EpochRecord subtractTime(long nanos) {
     return new EpochRecord(
@@ -27,7 +39,8 @@ public record EpochRecord(
                 reading ->
                     new ClockReading(
                         reading.node(), reading.bootId(), reading.monotonicNanos() - nanos))
-            .toList());
+            .toList(),
+        extraIntervalCount);
   }
 
   /**
@@ -46,7 +59,8 @@ public record EpochRecord(
         Math.min(epoch, other.epoch),
         Math.min(openedAtMicros, other.openedAtMicros),
         Math.min(topologyEpoch, other.topologyEpoch),
-        readings);
+        readings,
+        Math.min(extraIntervalCount, other.extraIntervalCount));
   }
 
   public Optional<ClockReading> findReading(String node, UUID bootId) {

@@ -18,4 +18,6 @@ public sealed interface ProtocolMessage extends Message
         ReplicationProtocol,
         GroupProtocol,
         CatalogProtocol,
-        DecisionProtocol {}
+        DecisionProtocol,
+        HostProtocol,
+        AuditProtocol {}

@@ -23,9 +23,12 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    * @param recipientWatermark the highest watermark that the recipient is known to have persisted
    * @param closedEpoch by the sender's manifests, no further break of its sources can flag this cut
    * @param forwardingDelayNanos an estimate of how long a forwarded frame takes to the recipient
-   * @param otherForwardingDelayNanos the same for the sender's other peer
+   * @param otherForwardingDelayNanos the delay between the sender and its other peer, either way
+   * @param omitsLayers {@code sequences} has only the deltas, and the last listed layers still
+   *     apply
    * @param catchingUp the node is repairing cuts that were saved without it
-   * @param clockReading the sender's clock; null from an earlier release
+   * @param sharedDiskSaturated the node's writes queue for a device that the whole group uses
+   * @param clockReading the sender's clock; always set, but pinned as optional
    */
   record PeerState(
       int timeline,
@@ -34,11 +37,13 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
       List<StoredCutRange> claims,
       long recipientWatermark,
       List<SequenceEnd> sequences,
+      boolean omitsLayers,
       Retention retention,
       long closedEpoch,
       long forwardingDelayNanos,
       long otherForwardingDelayNanos,
       boolean catchingUp,
+      boolean sharedDiskSaturated,
       FloorProposal floor,
       @Nullable ClockReading clockReading)
       implements ReplicationProtocol {}
@@ -49,9 +54,7 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    */
   record PeerAddresses(
       Map<String, AddressHistory> histories, Map<String, String> configuredAddresses)
-      implements ReplicationProtocol {
-    public static final int MIN_PROTOCOL = 4;
-  }
+      implements ReplicationProtocol {}
 
   /**
    * The address of a standby's current instance, and those of the instances that it has replaced.
@@ -96,7 +99,7 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
    * @param foreignCopies the restorable cuts that the sender has of a moved source, although
    *     another group is responsible for them
    * @param alerts those that the sender knows, and its topology lacks
-   * @param expiryCheck null from a node of protocol 3
+   * @param expiryCheck always set, but pinned as optional
    */
   record MissingCuts(
       int group,
@@ -124,8 +127,12 @@ public sealed interface ReplicationProtocol extends ProtocolMessage {
     }
   }
 
-  /** The newest delta or part of which a node has seen a manifest. */
-  record SequenceEnd(SequenceId sequence, long newestEpoch) {}
+  /**
+   * The newest delta or part of which a node has seen a manifest.
+   *
+   * @param completeBytes the size of a complete layer; otherwise 0
+   */
+  record SequenceEnd(SequenceId sequence, long newestEpoch, long completeBytes) {}
 
   /**
    * Asks for the oldest frames of deltas up to {@code throughEpoch} that {@code inventory} lacks.

@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.Topology;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -20,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version increases with every change
  * @param floorEpoch saved cuts below it have expired, unless they are held or leased; 0 or saved
+ * @param heldEpochs those that the standbys keep, like {@code leasedEpochs}; see {@link #listHolds}
  * @param policy absent in the files of version 1.0.0; use {@link #getPolicy}
  */
 public record Retention(
@@ -39,6 +44,7 @@ public record Retention(
    *     topology has
    * @param promotion the newest one, so that the stores have it if the log is lost
    * @param recoveryCount increases when two members recover without the third
+   * @param holdTerms by increasing epoch; the holds for breaks and those of release 2.0.0 have none
    */
   public record Policy(
       long periodMs,
@@ -46,8 +52,45 @@ public record Retention(
       List<Long> acknowledgedEpochs,
       List<HistoryBreak> unreportedBreaks,
       @Nullable Promotion promotion,
-      int recoveryCount) {
+      int recoveryCount,
+      List<HoldTerms> holdTerms,
+      @Nullable ArchiveState archive) {
     public static final Policy NONE = new Policy(0, 0, List.of(), List.of(), null, 0);
+
+    /** Creates a policy without hold terms and without an archive. */
+    public Policy(
+        long periodMs,
+        long provisionalEpoch,
+        List<Long> acknowledgedEpochs,
+        List<HistoryBreak> unreportedBreaks,
+        @Nullable Promotion promotion,
+        int recoveryCount) {
+      this(
+          periodMs,
+          provisionalEpoch,
+          acknowledgedEpochs,
+          unreportedBreaks,
+          promotion,
+          recoveryCount,
+          List.of(),
+          null);
+    }
+
+    public Policy withArchive(@Nullable ArchiveState newArchive) {
+      return new Policy(
+          periodMs,
+          provisionalEpoch,
+          acknowledgedEpochs,
+          unreportedBreaks,
+          promotion,
+          recoveryCount,
+          holdTerms,
+          newArchive);
+    }
+
+    public Optional<HoldTerms> findHoldTerms(long epoch) {
+      return holdTerms.stream().filter(terms -> terms.epoch() == epoch).findFirst();
+    }
   }
 
   public static final Retention NONE = new Retention(0, 0, List.of(), List.of());
@@ -120,7 +163,90 @@ public record Retention(
                 .distinct()
                 .toList(),
             other.getPolicy().promotion() == null ? own.promotion() : other.getPolicy().promotion(),
-            own.recoveryCount()));
+            own.recoveryCount(),
+            uniteHoldTerms(other),
+            uniteArchives(other)));
+  }
+
+  /** Prefers the archive of {@code other}, which has decided in the absence of this side. */
+  private @Nullable ArchiveState uniteArchives(Retention other) {
+    ArchiveState own = getPolicy().archive();
+    ArchiveState decided = other.getPolicy().archive();
+    if (own == null || decided == null || own.archiveId() != decided.archiveId()) {
+      return decided == null ? own : decided;
+    }
+    return (own.content().indexNumber() > decided.content().indexNumber()
+                && own.content().timeline() >= decided.content().timeline()
+            ? own
+            : decided)
+        .withPeriod(Math.max(own.periodMs(), decided.periodMs()))
+        .withProtectedCuts(
+            uniteSorted(own.heldEpochs(), decided.heldEpochs()),
+            uniteSorted(own.leasedEpochs(), decided.leasedEpochs()));
+  }
+
+  private static List<Long> uniteSorted(List<Long> first, List<Long> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().sorted().toList();
+  }
+
+  /** Of the terms that both sides have for a hold, keeps those that end later. */
+  private List<HoldTerms> uniteHoldTerms(Retention other) {
+    List<HoldTerms> united = new ArrayList<>();
+    for (long epoch : uniteEpochs(other, Retention::listHolds)) {
+      Stream.of(this, other)
+          .filter(side -> side.listHolds().contains(epoch))
+          .map(side -> side.getPolicy().findHoldTerms(epoch))
+          .max(
+              Comparator.comparing(
+                  terms -> terms.flatMap(HoldTerms::findEndTime).orElse(Instant.MAX)))
+          .orElseThrow()
+          .ifPresent(united::add);
+    }
+    return united;
+  }
+
+  /** Returns the held cuts in increasing order, also those that only the archive keeps. */
+  public List<Long> listHolds() {
+    ArchiveState archive = getPolicy().archive();
+    return archive == null ? heldEpochs : uniteSorted(heldEpochs, archive.heldEpochs());
+  }
+
+  /** Acts like {@link #listHolds} for the leased cuts. */
+  public List<Long> listLeases() {
+    ArchiveState archive = getPolicy().archive();
+    return archive == null ? leasedEpochs : uniteSorted(leasedEpochs, archive.leasedEpochs());
+  }
+
+  /** Returns the epochs whose cuts have expired neither on the standbys nor in the archive. */
+  public IntervalSet listRetainedEpochs() {
+    ArchiveState archive = getPolicy().archive();
+    IntervalSet epochs =
+        IntervalSet.ofRange(
+            archive == null ? floorEpoch : Math.min(floorEpoch, archive.floorEpoch()),
+            Topology.MAX_EPOCH);
+    for (long epoch : uniteSorted(listHolds(), listLeases())) {
+      epochs = epochs.add(epoch);
+    }
+    return epochs;
+  }
+
+  /** Returns the cuts that the archive has, and that have not expired there. */
+  public IntervalSet listArchivedCuts() {
+    ArchiveState archive = getPolicy().archive();
+    return archive == null
+        ? IntervalSet.EMPTY
+        : archive.content().epochs().intersect(listRetainedEpochs());
+  }
+
+  /** See {@link ArchiveContent#stubs}. */
+  public List<SequenceId> listStubs() {
+    ArchiveState archive = getPolicy().archive();
+    return archive == null ? List.of() : archive.content().stubs();
+  }
+
+  /** Returns whether the standbys keep cut {@code epoch}, provided that it is saved. */
+  public boolean isOnStandbys(long epoch) {
+    return epoch >= floorEpoch || listBaseEpochs().contains(epoch);
   }
 
   /** Returns the final cut of a promotion that only {@code other} has, or else no limit. */

@@ -2,6 +2,7 @@ package io.crosscut.protocol.message;
 
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.AgentNames;
 import io.crosscut.protocol.config.ClusterConfig;
 import java.util.List;
 import java.util.OptionalLong;
@@ -46,6 +47,11 @@ public sealed interface SessionProtocol extends ProtocolMessage {
 
     public Hello addHistory(StoredHistory storedHistory) {
       return new Hello(version, clusterId, timeline, role, name, storedHistory);
+    }
+
+    /** Returns the identity that all agents of this agent's source share. */
+    public Hello removeAgentSuffix() {
+      return new Hello(version, clusterId, timeline, role, AgentNames.getBaseName(name), history);
     }
 
     public static Hello create(ClusterConfig config, Role role, String name) {

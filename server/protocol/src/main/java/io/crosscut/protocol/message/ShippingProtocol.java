@@ -107,17 +107,21 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
    *     any further lead that the node allows
    * @param backloggedCount the agents that have, or may have, a backlog of about the oldest epochs
    * @param diskCongested the node is full, or receives frames faster than it can store them
-   * @param requestsDirectFrames another node has failed, and this one cannot forward its increased
-   *     share
+   * @param requestsDirectFrames another node has failed, so frames may cross the link twice
    * @param windowBytes what the agent may have in flight without filling the reserve for compaction
    * @param requestsReseed the node is full of data that completes no cut, and that a new generation
    *     would let it delete
    * @param sealRequestId identifies the node's request to seal the source; 0 if there is none
    * @param recovering the node has not caught up with its peers, so it may lack a watermark or a
    *     fence
-   * @param topologyEpoch the epoch of the node's durable topology; 0 in protocol version 3
+   * @param topologyEpoch the epoch of the node's durable topology
    * @param unwitnessedManifests the oldest that the node has received, and does not store until a
    *     peer has witnessed their markers
+   * @param slowNode the node of the group to which agents should send no frame; empty if none
+   * @param forwardingDelayNanos the delay between the two nodes that the next cut waits for, or
+   *     from this node to them
+   * @param linkQueueingNanos the time for which the frames of the oldest epoch queue on the link
+   * @param writeDelayNanos the age of the oldest frame of a delta that waits for the disk
    */
   record Acknowledgement(
       SequenceId sequence,
@@ -135,10 +139,14 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
       long sealRequestId,
       boolean recovering,
       long topologyEpoch,
-      List<FrameSetId> unwitnessedManifests)
+      List<FrameSetId> unwitnessedManifests,
+      String slowNode,
+      long forwardingDelayNanos,
+      long linkQueueingNanos,
+      long writeDelayNanos)
       implements ShippingProtocol {}
 
-  /** A frame that the agent sends to every working node, so that none forwards it. */
+  /** A frame that the other working node has, so that its recipient does not forward it. */
   record DirectFrame(Frame frame) implements ShippingProtocol {}
 
   /** Precedes the refusal of an agent whose timeline a planned switchover has ended. */
@@ -185,7 +193,9 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
     /** The source's history differs from the backup's. */
     DIVERGED,
     /** A call of the source has failed, and the agent retries it. */
-    SOURCE_FAILING
+    SOURCE_FAILING,
+    /** The process follows an external source's markers, and takes over if its writer fails. */
+    CANDIDATE
   }
 
   /**
@@ -199,6 +209,7 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
    * @param isServiceUnresponsive the service is down or hangs, which delays no cut
    * @param isSpareMissing this process has had a spare or was one, and now has none
    * @param untrackedWriteCount the untracked writes in the generation's deltas so far (rule 22)
+   * @param isSourceEmpty null unless the source is diverged, and its agent could inspect it
    */
   record AgentReport(
       AgentState state,
@@ -213,7 +224,8 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
       List<RefusedCopy> refusedCopies,
       boolean isServiceUnresponsive,
       boolean isSpareMissing,
-      long untrackedWriteCount)
+      long untrackedWriteCount,
+      @Nullable Boolean isSourceEmpty)
       implements ShippingProtocol {
     /** Creates a report without a failed process or an untracked write. */
     public AgentReport(
@@ -240,7 +252,8 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
           refusedCopies,
           /* isServiceUnresponsive= */ false,
           /* isSpareMissing= */ false,
-          /* untrackedWriteCount= */ 0);
+          /* untrackedWriteCount= */ 0,
+          /* isSourceEmpty= */ null);
     }
 
     public AgentReport withFailedProcesses(boolean serviceUnresponsive, boolean spareMissing) {
@@ -257,10 +270,11 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
           refusedCopies,
           serviceUnresponsive,
           spareMissing,
-          untrackedWriteCount);
+          untrackedWriteCount,
+          isSourceEmpty);
     }
 
-    public AgentReport withUntrackedWriteCount(long count) {
+    public AgentReport withSourceFindings(long count, @Nullable Boolean isEmpty) {
       return new AgentReport(
           state,
           detail,
@@ -274,7 +288,8 @@ public sealed interface ShippingProtocol extends ProtocolMessage {
           refusedCopies,
           isServiceUnresponsive,
           isSpareMissing,
-          count);
+          count,
+          isEmpty);
     }
   }
 }

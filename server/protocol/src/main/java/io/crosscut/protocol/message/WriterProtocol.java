@@ -56,6 +56,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param unreportedBreak null unless the process has evidence of a loss that its topology lacks
    * @param journalEnd null for an empty journal, and from an earlier release
    * @param host null from an earlier release
+   * @param term null unless the source is external
    */
   record Candidate(
       long processId,
@@ -71,11 +72,34 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       boolean ranConcurrentlyWithWriter,
       @Nullable UnreportedBreak unreportedBreak,
       @Nullable JournalEnd journalEnd,
-      @Nullable WriterHost host) {
+      @Nullable WriterHost host,
+      @Nullable WriterTerm term) {
+    /** Returns the part of this claim that the other agents of an external source need. */
+    public Candidate removeLogState() {
+      return new Candidate(
+          processId, location, sequence, priority, elected, null, 0, null, 0, false, false, null,
+          null, null, term);
+    }
+
     public List<Position> listTailPositions() {
       return tail == null ? List.of() : tail.positions();
     }
   }
+
+  /**
+   * The state of an agent of an external source (rule 29). As a candidate, it claims {@link
+   * Priority#CURRENT} if it can continue the generation, {@link Priority#RELOCATED} if it is also
+   * slow, and otherwise {@link Priority#OUTDATED}.
+   *
+   * @param number 0 unless the process is the writer or challenges it
+   * @param leaseNanos its vote ends after this time in which only a competitor is heard
+   * @param isSeeding a takeover would repeat the seeding
+   * @param isStarved the process has recently been unable to run for most of the time
+   */
+  record WriterTerm(long number, long leaseNanos, boolean isSeeding, boolean isStarved) {}
+
+  /** From an agent of an external source, between its claims: the last one still applies. */
+  record RenewClaim() implements WriterProtocol {}
 
   /** The last marker in a process's journal, which it may have shipped to any one standby. */
   record JournalEnd(long epoch, long hash) {}

@@ -11,6 +11,7 @@ import io.crosscut.platform.ConnectionHandler;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.PeerIdentity;
 import io.crosscut.platform.Platform;
+import io.crosscut.platform.Role;
 import io.crosscut.protocol.message.MessageValidator;
 import io.crosscut.protocol.message.SessionProtocol.Heartbeat;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
@@ -28,12 +29,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Accepts connections from {@link Dialer}s, and refuses a peer of another cluster, without a common
- * protocol version, or whose {@link Hello} differs from its certificate.
+ * protocol version, or whose {@link Hello} differs from its certificate. Applies the {@link
+ * AccessPolicy} to each message of an operator.
  */
 public final class Acceptor {
   /** Handles one accepted connection on the event loop. */
   public interface Session {
     void onMessage(Message message);
+
+    /** Replaces {@link #onMessage} for a message that the {@link AccessPolicy} has refused. */
+    default void onDenied(Message message) {}
 
     default void onClose() {}
   }
@@ -119,7 +124,7 @@ public final class Acceptor {
     }
     PeerIdentity claimed = new PeerIdentity(peer.clusterId(), peer.role(), peer.name());
     PeerIdentity certified = connection.getPeerIdentity().orElse(claimed);
-    if (!certified.equals(claimed)) {
+    if (!certified.hasSameName(claimed)) {
       throw new RefusalException(
           "the client certificate identifies " + certified + ", not " + claimed);
     }
@@ -136,6 +141,13 @@ public final class Acceptor {
                             + "'"));
     connection.send(new Welcome(protocolVersion.getAsInt()));
     return session;
+  }
+
+  private static Optional<Message> findDenial(Connection connection, Message message) {
+    return connection
+        .getPeerIdentity()
+        .filter(identity -> identity.role() == Role.OPERATOR)
+        .flatMap(operator -> AccessPolicy.findDenial(operator, message));
   }
 
   private final class Handler implements ConnectionHandler {
@@ -168,7 +180,11 @@ public final class Acceptor {
         connection.close();
       } else if (state.session != null) {
         onProgress(connection);
-        if (message instanceof Ping) {
+        Optional<Message> denial = findDenial(connection, message);
+        if (denial.isPresent()) {
+          connection.send(denial.get());
+          state.session.onDenied(message);
+        } else if (message instanceof Ping) {
           connection.send(message);
         } else if (!(message instanceof Padding)) {
           state.session.onMessage(message);
@@ -183,7 +199,7 @@ public final class Acceptor {
         }
       } else if (!state.identified) {
         connection.close();
-      } else if (state.refusedSession != null) {
+      } else if (state.refusedSession != null && findDenial(connection, message).isEmpty()) {
         state.refusedSession.onMessage(message);
       }
     }

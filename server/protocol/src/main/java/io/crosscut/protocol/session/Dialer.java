@@ -16,6 +16,7 @@ import io.crosscut.protocol.message.SessionProtocol.Ping;
 import io.crosscut.protocol.message.SessionProtocol.Refusal;
 import io.crosscut.protocol.message.SessionProtocol.Welcome;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +78,10 @@ public final class Dialer {
   private Liveness liveness = Liveness.UNCONFIRMED;
   private long lastReceivedAtNanos;
   private long lastPingAtNanos;
+
+  /** When an unanswered ping was sent; the first one, unless an earlier one was answered since. */
+  private OptionalLong pendingPingNanos = OptionalLong.empty();
+
   private long roundTripNanos;
   private boolean roundTripRequested;
   private long checkDueAtNanos;
@@ -138,6 +143,14 @@ public final class Dialer {
     return roundTripNanos;
   }
 
+  /** Returns {@link #getRoundTripNanos}, or the age of an unanswered ping if that is greater. */
+  public long getDelayNanos() {
+    long nowNanos = getMonotonicNanos();
+    return connection == null
+        ? 0
+        : Math.max(getRoundTripNanos(), nowNanos - pendingPingNanos.orElse(nowNanos));
+  }
+
   /**
    * Returns the protocol version of the current connection. Until the peer has answered, that is
    * this node's lowest, which every peer that accepts the connection understands.
@@ -156,6 +169,7 @@ public final class Dialer {
     long nowNanos = getMonotonicNanos();
     if (nowNanos - lastPingAtNanos >= maxAgeNanos) {
       lastPingAtNanos = nowNanos;
+      pendingPingNanos = OptionalLong.of(pendingPingNanos.orElse(nowNanos));
       roundTripRequested = false;
       send(new Ping(nowNanos));
     }
@@ -214,6 +228,7 @@ public final class Dialer {
     lastReceivedAtNanos = getMonotonicNanos();
     protocolVersion = hello.version().minProtocol();
     opened.send(hello);
+    pendingPingNanos = OptionalLong.empty();
     pingIfOlderThan(0);
     listener.onConnected();
   }
@@ -265,7 +280,7 @@ public final class Dialer {
       PeerIdentity actual = opened.getPeerIdentity().orElse(expected);
       if (!needsConnection()) {
         opened.close();
-      } else if (!actual.equals(expected)) {
+      } else if (!actual.hasSameName(expected)) {
         handleRefusal(opened, "its certificate identifies " + actual + ", not " + expected);
       } else {
         connector.stopAttempts();
@@ -306,6 +321,10 @@ public final class Dialer {
         // Other messages can precede a refusal.
         refusal = null;
         roundTripNanos = lastReceivedAtNanos - sentAtNanos;
+        pendingPingNanos =
+            sentAtNanos == lastPingAtNanos
+                ? OptionalLong.empty()
+                : OptionalLong.of(lastPingAtNanos);
         liveness = Liveness.CONFIRMED;
         cancelReplacement();
       } else if (message instanceof Welcome welcome) {

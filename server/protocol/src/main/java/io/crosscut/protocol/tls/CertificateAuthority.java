@@ -4,12 +4,14 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.platform.AccessRole;
 import io.crosscut.platform.Names;
 import io.crosscut.platform.PeerIdentity;
 import io.crosscut.platform.PrivateFiles;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.HostConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -26,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Issues, rotates and revokes a cluster's certificates. Its state is authority.pem, which may be an
@@ -50,7 +53,10 @@ public final class CertificateAuthority {
   /** Oldest first. The last one signs new certificates. */
   private final List<Issuer> issuers = new ArrayList<>();
 
-  /** The unrevoked certificates of each identity. The last one supersedes the others. */
+  /**
+   * The unrevoked certificates of each identity, whose key omits the access role. The last one
+   * supersedes the others.
+   */
   private final Map<PeerIdentity, List<X509Certificate>> issued = new LinkedHashMap<>();
 
   private PemFile trust = new PemFile(List.of(), List.of(), List.of());
@@ -67,7 +73,7 @@ public final class CertificateAuthority {
   public static List<Path> issueMissing(ClusterConfig config) throws IOException {
     return runLocked(
         config,
-        authority -> authority.issueKeys(List.of(), Duration.ofDays(DEFAULT_VALIDITY_DAYS)));
+        authority -> authority.issueKeys(List.of(), null, Duration.ofDays(DEFAULT_VALIDITY_DAYS)));
   }
 
   /** Synchronized, because a file lock excludes only other processes. */
@@ -94,10 +100,26 @@ public final class CertificateAuthority {
 
   /**
    * Acts like {@link #issueMissing}, for {@code operatorNames} too. Creates the first authority.
+   *
+   * @param accessRole that of {@code operatorNames}; null for administrators
    */
-  public List<Path> issueKeys(List<String> operatorNames, Duration validity)
+  public List<Path> issueKeys(
+      List<String> operatorNames, @Nullable AccessRole accessRole, Duration validity)
       throws IOException, GeneralSecurityException {
-    List<PeerIdentity> missing = listMissingIdentities(operatorNames);
+    List<PeerIdentity> missing = new ArrayList<>();
+    for (PeerIdentity identity : listMissingIdentities(operatorNames)) {
+      missing.add(
+          accessRole != null
+                  && identity.role() == Role.OPERATOR
+                  && operatorNames.contains(identity.name())
+              ? new PeerIdentity(config.clusterId(), Role.OPERATOR, identity.name(), accessRole)
+              : addAccessRole(identity));
+    }
+    if (accessRole != null) {
+      for (String name : operatorNames) {
+        requireAssignableRole(name, accessRole);
+      }
+    }
     List<Path> files = new ArrayList<>();
     if (issuers.isEmpty()) {
       files.addAll(addAuthority());
@@ -106,16 +128,59 @@ public final class CertificateAuthority {
     return files;
   }
 
-  /** Replaces the keys of {@code names}, or all keys if it is empty. The old keys stay valid. */
+  /** A new role needs a revocation, because the earlier key would keep its own. */
+  private void requireAssignableRole(String name, AccessRole accessRole)
+      throws GeneralSecurityException {
+    PeerIdentity identity = new PeerIdentity(config.clusterId(), Role.OPERATOR, name);
+    if (isHost(identity)) {
+      throw new UsageException(
+          "'%s' is a [[host]], whose key has the role 'host'; choose another name".formatted(name));
+    }
+    AccessRole presentRole = addAccessRole(identity).accessRole();
+    if (issued.containsKey(identity) && presentRole != accessRole) {
+      throw new UsageException(
+          ("operator '%1$s' has a key with the role '%2$s'; to give it the role '%3$s', first run"
+                  + " 'crosscut certificates revoke --name %1$s'")
+              .formatted(name, presentRole, accessRole));
+    }
+  }
+
+  private boolean isHost(PeerIdentity identity) {
+    return identity.role() == Role.OPERATOR
+        && config.hosts().stream().anyMatch(host -> host.name().equals(identity.name()));
+  }
+
+  /** Returns {@code identity} with the access role of its next key. */
+  private PeerIdentity addAccessRole(PeerIdentity identity) throws GeneralSecurityException {
+    if (isHost(identity)) {
+      return new PeerIdentity(config.clusterId(), Role.OPERATOR, identity.name(), AccessRole.HOST);
+    }
+    List<X509Certificate> certificates = issued.get(identity);
+    return certificates == null ? identity : IdentityUri.readIdentity(certificates.getLast());
+  }
+
+  private static PeerIdentity readName(X509Certificate certificate)
+      throws GeneralSecurityException {
+    PeerIdentity identity = IdentityUri.readIdentity(certificate);
+    return new PeerIdentity(identity.clusterId(), identity.role(), identity.name());
+  }
+
+  /**
+   * Replaces the keys of {@code names}, or all keys if it is empty. The old keys stay valid, and
+   * the new ones have their access roles.
+   */
   public List<Path> rotateKeys(List<String> names, Duration validity)
       throws IOException, GeneralSecurityException {
     requireAuthority();
     // An older authority.pem lists no valid certificate of a key that was renewed since.
     List<PeerIdentity> identities =
         Stream.concat(issued.keySet().stream(), listMissingIdentities(List.of()).stream()).toList();
-    return writeNewKeys(
-        names.isEmpty() ? List.copyOf(issued.keySet()) : findIdentities(names, identities),
-        validity);
+    List<PeerIdentity> rotated = new ArrayList<>();
+    for (PeerIdentity identity :
+        names.isEmpty() ? issued.keySet() : findIdentities(names, identities)) {
+      rotated.add(addAccessRole(identity));
+    }
+    return writeNewKeys(rotated, validity);
   }
 
   /** Adds a trusted authority, which signs all later certificates. */
@@ -168,6 +233,7 @@ public final class CertificateAuthority {
           new CertificateStatus(
               identity.role().toString(),
               identity.name(),
+              null,
               CertificateStatus.State.MISSING,
               null,
               null));
@@ -192,7 +258,11 @@ public final class CertificateAuthority {
             config.listNodes().stream()
                 .filter(node -> node.getRole() != Role.STANDIN)
                 .map(node -> new PeerIdentity(config.clusterId(), node.getRole(), node.name())),
-            Stream.concat(Stream.of(config.getOperatorName()), operatorNames.stream())
+            Stream.of(
+                    List.of(config.getOperatorName()),
+                    operatorNames,
+                    config.hosts().stream().map(HostConfig::name).toList())
+                .flatMap(List::stream)
                 .map(
                     name ->
                         new PeerIdentity(
@@ -255,9 +325,7 @@ public final class CertificateAuthority {
   }
 
   private void recordCertificate(X509Certificate certificate) throws GeneralSecurityException {
-    issued
-        .computeIfAbsent(IdentityUri.readIdentity(certificate), _ -> new ArrayList<>())
-        .add(certificate);
+    issued.computeIfAbsent(readName(certificate), _ -> new ArrayList<>()).add(certificate);
   }
 
   private void revokeCertificates(List<X509Certificate> revoked) throws GeneralSecurityException {
@@ -317,7 +385,7 @@ public final class CertificateAuthority {
             && streamIssuedCertificates().noneMatch(certificate::equals)) {
           certificate.verify(issuer.certificate().getPublicKey());
           recordCertificate(certificate);
-          requireNonNull(issued.get(IdentityUri.readIdentity(certificate)))
+          requireNonNull(issued.get(readName(certificate)))
               .sort(Comparator.comparing(X509Certificate::getNotBefore));
         }
       }

@@ -1,6 +1,8 @@
 package io.crosscut.protocol.tls;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.crosscut.platform.AccessRole;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Locale;
@@ -10,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  * One row of {@code certificates list}.
  *
  * @param role a node's role, {@code operator} or {@code authority}
+ * @param accessRole only an operator's certificate has one
  */
 public record CertificateStatus(
     String role,
     String name,
+    @Nullable AccessRole accessRole,
     State state,
     @Nullable String serialNumber,
     @Nullable Instant expiresAt) {
@@ -53,6 +57,19 @@ public record CertificateStatus(
               : State.VALID;
     }
     return new CertificateStatus(
-        role, name, state, certificate.getSerialNumber().toString(16), expiry);
+        role,
+        name,
+        findAccessRole(certificate),
+        state,
+        certificate.getSerialNumber().toString(16),
+        expiry);
+  }
+
+  private static @Nullable AccessRole findAccessRole(X509Certificate certificate) {
+    try {
+      return IdentityUri.readIdentity(certificate).accessRole();
+    } catch (CertificateException authorityHasNoIdentity) {
+      return null;
+    }
   }
 }

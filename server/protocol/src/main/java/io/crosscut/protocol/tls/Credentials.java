@@ -24,6 +24,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -127,6 +128,26 @@ public final class Credentials {
   /** Loads the credentials of {@code tls.operator}, or throws a {@link UsageException}. */
   public static Credentials loadOperator(ClusterConfig config) {
     return load(config, Role.OPERATOR, config.getOperatorName());
+  }
+
+  /**
+   * Returns the identity in the key file of {@code tls.operator}, without verifying it. Empty if
+   * that file is unusable, which {@link #loadOperator} reports.
+   */
+  public static Optional<PeerIdentity> findOperatorIdentity(ClusterConfig config) {
+    Path file =
+        new TlsDirectory(config.getTlsDirectory())
+            .getKeyFile(
+                new PeerIdentity(config.clusterId(), Role.OPERATOR, config.getOperatorName()));
+    try {
+      List<X509Certificate> certificates = PemFile.read(file, REMEDY).certificates();
+      return certificates.isEmpty()
+          ? Optional.empty()
+          : Optional.of(IdentityUri.readIdentity(certificates.getFirst()))
+              .filter(identity -> identity.role() == Role.OPERATOR);
+    } catch (UsageException | CertificateException _) {
+      return Optional.empty();
+    }
   }
 
   private static Credentials load(ClusterConfig config, Role role, String name) {
@@ -244,7 +265,7 @@ public final class Credentials {
   private void requireUsableKey(PrivateKey key, X509Certificate certificate)
       throws GeneralSecurityException {
     PeerIdentity certified = trustManager.verifyCertificate(certificate);
-    if (!certified.equals(identity)) {
+    if (!certified.hasSameName(identity)) {
       throw new CertificateException("its certificate identifies " + certified);
     }
     requireKeyPair(key, certificate);

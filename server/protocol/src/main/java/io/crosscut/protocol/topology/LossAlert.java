@@ -43,13 +43,16 @@ public record LossAlert(
    * Returns the alert for those of {@code proofs} that no alert of {@code source} has.
    *
    * @param acknowledgedEpoch the newest cut that an operator has acknowledged, or 0
+   * @param hasTimelineEnded the epochs of {@code proofs} then do not raise {@code reportEpoch},
+   *     because the next timeline may never reach them
    */
   public static Optional<LossAlert> create(
       SourceHistory source,
       String detail,
       List<Proof> proofs,
       long reportEpoch,
-      long acknowledgedEpoch) {
+      long acknowledgedEpoch,
+      boolean hasTimelineEnded) {
     List<Proof> added = proofs.stream().filter(source::needsAlert).toList();
     return added.stream()
         .map(proof -> findLastIntactEpoch(source, proof, acknowledgedEpoch))
@@ -60,7 +63,9 @@ public record LossAlert(
                     source.timeline(),
                     source.getName(),
                     epoch,
-                    added.stream().mapToLong(Proof::epoch).reduce(reportEpoch, Math::max),
+                    hasTimelineEnded
+                        ? reportEpoch
+                        : added.stream().mapToLong(Proof::epoch).reduce(reportEpoch, Math::max),
                     detail,
                     LostProofs.mergeProofs(List.of(), added)));
   }

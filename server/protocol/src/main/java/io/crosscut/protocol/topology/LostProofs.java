@@ -66,7 +66,7 @@ public final class LostProofs {
         : listed.stream().anyMatch(known -> hasSameWrites(known, proof));
   }
 
-  private static boolean hasSameWrites(Proof first, Proof second) {
+  static boolean hasSameWrites(Proof first, Proof second) {
     return first.position() == second.position() && first.fingerprint() == second.fingerprint();
   }
 

@@ -7,6 +7,7 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.topology.TopologyChange.AcceptRebuild;
 import io.crosscut.protocol.topology.TopologyChange.FinishMove;
 import io.crosscut.protocol.topology.TopologyChange.FlagCuts;
 import io.crosscut.protocol.topology.TopologyChange.RaiseAlert;
@@ -152,13 +153,27 @@ public record SourceHistory(
    * dependency.
    */
   public boolean acceptsMissingDependency(Proof proof, long cutEpoch) {
-    return listsDependency(proof, cutEpoch)
-        || (state != State.DIVERGED
-            && breaks.stream()
-                .anyMatch(
-                    known ->
-                        known.lastClosedEpoch() < cutEpoch
-                            && cutEpoch - 1 <= known.findLastBrokenEpoch(this)));
+    return listsDependency(proof, cutEpoch) || isPermanentlyFlagged(cutEpoch);
+  }
+
+  /**
+   * Returns whether only the waiver of a later position accepts the missing {@code proof}. No
+   * fingerprint then shows that it names a waived write, and not one of an image with memory.
+   */
+  public boolean isWaiverUnchecked(Proof proof, long cutEpoch) {
+    return !isPermanentlyFlagged(cutEpoch)
+        && breaks.stream()
+            .flatMap(known -> known.lostProofs().stream())
+            .noneMatch(listed -> LostProofs.hasSameWrites(listed, proof));
+  }
+
+  private boolean isPermanentlyFlagged(long cutEpoch) {
+    return state != State.DIVERGED
+        && breaks.stream()
+            .anyMatch(
+                known ->
+                    known.lastClosedEpoch() < cutEpoch
+                        && cutEpoch - 1 <= known.findLastBrokenEpoch(this));
   }
 
   /** Returns whether a break before cut {@code cutEpoch} lists the writes of {@code proof}. */
@@ -240,6 +255,8 @@ public record SourceHistory(
       case FlagCuts request -> SourceLosses.flagCuts(this, request, epoch);
       case ReportUnclosedCuts report -> SourceLosses.reportUnclosedCuts(this, report, epoch);
       case RaiseAlert request -> SourceLosses.raiseAlert(this, request, epoch);
+      case AcceptRebuild _ ->
+          state == State.DIVERGED ? replaceLosses(breaks, alerts, State.RESEED_REQUESTED) : this;
       case RequestReseed request ->
           isCurrentGenerationBroken() && !request.acceptsBreak()
               ? this

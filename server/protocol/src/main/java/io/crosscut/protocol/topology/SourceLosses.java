@@ -117,7 +117,13 @@ final class SourceLosses {
 
   static SourceHistory raiseAlert(SourceHistory source, RaiseAlert request, long epoch) {
     long acknowledgedEpoch = request.acknowledgedEpoch();
-    return LossAlert.create(source, request.detail(), request.proofs(), epoch, acknowledgedEpoch)
+    return LossAlert.create(
+            source,
+            request.detail(),
+            request.proofs(),
+            epoch,
+            acknowledgedEpoch,
+            /* hasTimelineEnded= */ false)
         .map(alert -> alert.mergeInto(source.alerts(), acknowledgedEpoch))
         .map(alerts -> source.replaceLosses(source.breaks(), alerts, source.state()))
         .orElse(source);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.crosscut.platform.UsageException;
+import io.crosscut.protocol.config.AgentNames;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
@@ -26,12 +27,15 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the epoch from which the last change applies; with {@code timeline}, the version
  * @param sources the sources of all timelines, oldest first
  * @param decisions releases up to 2.0.0 stored null, which stands for none
+ * @param skippedCuts the cuts of this timeline that must not be saved, because an external source
+ *     was absent from their closure; null stands for none
  */
 public record Topology(
     int timeline,
     long epoch,
     List<SourceHistory> sources,
-    @JsonIgnore @Nullable CatalogDecisions decisions) {
+    @JsonIgnore @Nullable CatalogDecisions decisions,
+    @JsonIgnore @Nullable IntervalSet skippedCuts) {
   /** The end of a range of epochs that is still open. */
   public static final long MAX_EPOCH = Long.MAX_VALUE - 1;
 
@@ -39,6 +43,24 @@ public record Topology(
 
   public Topology {
     decisions = requireNonNullElse(decisions, CatalogDecisions.NONE);
+    skippedCuts = skippedCuts == null || skippedCuts.isEmpty() ? null : skippedCuts;
+  }
+
+  /** Creates a topology without skipped cuts. */
+  public Topology(
+      int timeline, long epoch, List<SourceHistory> sources, CatalogDecisions decisions) {
+    this(timeline, epoch, sources, decisions, null);
+  }
+
+  public IntervalSet getSkippedCuts() {
+    return requireNonNullElse(skippedCuts, IntervalSet.EMPTY);
+  }
+
+  /** Acts like {@link #applyChange} for a new value of {@link #skippedCuts}. */
+  public Topology replaceSkippedCuts(IntervalSet cuts, long changeEpoch) {
+    return cuts.equals(getSkippedCuts())
+        ? this
+        : new Topology(timeline, changeEpoch, sources, decisions, cuts);
   }
 
   /** Creates a topology without decisions. */
@@ -81,13 +103,20 @@ public record Topology(
         };
     return changed.equals(sources)
         ? this
-        : new Topology(changeTimeline, changeEpoch, changed, decisions);
+        : new Topology(
+            changeTimeline,
+            changeEpoch,
+            changed,
+            decisions,
+            changeTimeline == timeline ? skippedCuts : null);
   }
 
   /** Acts like {@link #applyChange} for the {@code added} decisions. */
   public Topology addDecisions(CatalogDecisions added, long changeEpoch) {
     CatalogDecisions merged = decisions().mergeWith(added);
-    return merged.equals(decisions) ? this : new Topology(timeline, changeEpoch, sources, merged);
+    return merged.equals(decisions)
+        ? this
+        : new Topology(timeline, changeEpoch, sources, merged, skippedCuts);
   }
 
   /**
@@ -138,7 +167,10 @@ public record Topology(
 
   public Optional<SourceHistory> findSourceOfAgent(int sourceTimeline, String agent) {
     return sources.stream()
-        .filter(source -> source.timeline() == sourceTimeline && source.agent().equals(agent))
+        .filter(
+            source ->
+                source.timeline() == sourceTimeline
+                    && source.agent().equals(AgentNames.getBaseName(agent)))
         .findFirst();
   }
 

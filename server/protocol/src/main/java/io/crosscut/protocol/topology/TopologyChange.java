@@ -31,8 +31,9 @@ public sealed interface TopologyChange {
                   agent ->
                       new SourceDefinition(
                           config.getSource(agent.source()).toSourceTopology(),
-                          agent.name(),
+                          agent.getBaseName(),
                           agent.getGroup()))
+              .distinct()
               .toList());
     }
   }
@@ -121,6 +122,12 @@ public sealed interface TopologyChange {
   record RaiseAlert(
       String source, long generation, String detail, List<Proof> proofs, long acknowledgedEpoch)
       implements SourceChange {}
+
+  /**
+   * From the agent of a diverged source, whose data an operator has restored in place of {@code
+   * generation}. Acts like that operator's {@link RequestReseed}.
+   */
+  record AcceptRebuild(String source, long generation) implements SourceChange {}
 
   /**
    * From an operator only: makes the agent start a generation.

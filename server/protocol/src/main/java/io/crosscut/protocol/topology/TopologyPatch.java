@@ -33,6 +33,11 @@ public record TopologyPatch(TopologyVersion base, long epoch, List<SourceHistory
     Map<Map.Entry<Integer, String>, SourceHistory> merged = new LinkedHashMap<>();
     Stream.concat(earlier.sources().stream(), sources.stream())
         .forEach(source -> merged.put(Map.entry(source.timeline(), source.getName()), source));
-    return new Topology(base.timeline(), epoch, List.copyOf(merged.values()), earlier.decisions());
+    return new Topology(
+        base.timeline(),
+        epoch,
+        List.copyOf(merged.values()),
+        earlier.decisions(),
+        earlier.skippedCuts());
   }
 }

@@ -22,7 +22,8 @@ final class NettyNetwork implements Network {
   private static final int CONNECT_TIMEOUT_MS = 2000;
 
   private final SystemEventLoop loop;
-  private final EventLoopGroup group;
+  private final EventLoopGroup acceptedGroup;
+  private final EventLoopGroup dialedGroup;
   private final TlsConnections connections;
   private final HostResolver resolver;
   private final Map<Address, AddressRotation> rotations = new HashMap<>();
@@ -30,7 +31,8 @@ final class NettyNetwork implements Network {
 
   NettyNetwork(
       SystemEventLoop loop,
-      EventLoopGroup group,
+      EventLoopGroup acceptedGroup,
+      EventLoopGroup dialedGroup,
       Credentials credentials,
       HostResolver.Lookup lookup,
       Consumer<Channel> socketDecorator) {
@@ -38,14 +40,15 @@ final class NettyNetwork implements Network {
     this.socketDecorator = socketDecorator;
     connections = new TlsConnections(loop, credentials);
     this.loop = loop;
-    this.group = group;
+    this.acceptedGroup = acceptedGroup;
+    this.dialedGroup = dialedGroup;
   }
 
   /** Accepted connections may take half of the process's descriptors. */
   @Override
   public void listen(Address address, ConnectionHandler handler) {
     ServerBootstrap server =
-        NettyTransport.createServer(group, address, ConnectionBudget.readFileLimit() / 2);
+        NettyTransport.createServer(acceptedGroup, address, ConnectionBudget.readFileLimit() / 2);
     Consumer<Throwable> failureHandler =
         cause -> loop.reportFailure(NettyTransport.createBindError(address, cause));
     Consumer<Channel> acceptor =
@@ -90,7 +93,7 @@ final class NettyNetwork implements Network {
         };
     ChannelFuture attempt =
         new Bootstrap()
-            .group(group)
+            .group(dialedGroup)
             .channel(NettyTransport.getSocketChannelClass())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             // A loopback connection's local port must not keep a restarting node from binding its

@@ -16,9 +16,14 @@ import io.crosscut.protocol.session.ProcessAddresses;
 import io.crosscut.protocol.tls.Credentials;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetAddress;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -29,33 +34,66 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 
-/** An event loop on a Netty thread, with workers on their own threads. */
+/** An event loop on one Netty thread at a time, with workers on their own threads. */
 @SuppressWarnings("FutureReturnValueIgnored") // runGuarded reports every task's failure.
 public final class SystemEventLoop implements EventLoop, AutoCloseable {
+  public static final int MAX_IO_THREAD_COUNT = 2;
+
   private final EventLoopGroup group = NettyTransport.createEventLoopGroup("event-loop", 1);
-  private final EventLoopGroup ioGroup;
+  private final EventLoopGroup acceptedGroup;
+  private final EventLoopGroup dialedGroup;
   private final Consumer<Channel> socketDecorator;
   private final Queue<ExecutorService> workerThreads = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final Executor tasks;
+
+  /** Runs the tasks: {@link #group}, or {@link #acceptedGroup} while the load is low. */
+  private volatile EventLoopGroup taskGroup = group;
+
   private volatile boolean closed;
 
   /** Creates a loop whose own thread also serves the sockets. */
   public SystemEventLoop() {
-    this(0);
+    this(0, _ -> {});
   }
 
-  /** Creates a loop with {@code ioThreadCount} further threads for sockets, TLS and decoding. */
-  public SystemEventLoop(int ioThreadCount) {
-    this(ioThreadCount, _ -> {});
-  }
-
-  /** Also passes each new socket to {@code socketDecorator}, whose handlers precede TLS. */
+  /**
+   * Creates a loop with up to two further threads for sockets, TLS and decoding. The first serves
+   * accepted connections and the second dialed ones, so a broadcast or a forwarded frame wakes only
+   * one. While the load is low, the first also runs the loop's tasks. Passes each new socket to
+   * {@code socketDecorator}, whose handlers precede TLS.
+   */
   public SystemEventLoop(int ioThreadCount, Consumer<Channel> socketDecorator) {
     this.socketDecorator = socketDecorator;
-    ioGroup =
-        ioThreadCount == 0
+    acceptedGroup =
+        ioThreadCount < 1 ? group : NettyTransport.createEventLoopGroup("socket-accepted", 1);
+    dialedGroup =
+        ioThreadCount < 2 ? acceptedGroup : NettyTransport.createEventLoopGroup("socket-dialed", 1);
+    tasks =
+        ioThreadCount < 1
             ? group
-            : NettyTransport.createEventLoopGroup("socket-io", ioThreadCount);
+            : new SerialExecutor(task -> submitUnlessClosed(() -> taskGroup.execute(task)));
+    if (ioThreadCount > 0) {
+      schedulePlacement();
+    }
+  }
+
+  private void schedulePlacement() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long loopThreadId = getThreadId(group);
+    long socketThreadId = getThreadId(acceptedGroup);
+    LoopPlacement placement = new LoopPlacement(System.nanoTime());
+    scheduleRepeatedly(
+        LoopPlacement.INTERVAL_NANOS,
+        () -> {
+          long cpuNanos =
+              threads.getThreadCpuTime(loopThreadId) + threads.getThreadCpuTime(socketThreadId);
+          taskGroup = placement.recordSample(System.nanoTime(), cpuNanos) ? acceptedGroup : group;
+        });
+  }
+
+  private static long getThreadId(EventLoopGroup singleThread) {
+    return ((SingleThreadEventExecutor) singleThread.next()).threadProperties().id();
   }
 
   /** Returns a platform with this loop, and with TLS connections that use {@code credentials}. */
@@ -66,7 +104,8 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
             this,
             new NettyNetwork(
                 this,
-                ioGroup,
+                acceptedGroup,
+                dialedGroup,
                 credentials,
                 host -> List.of(InetAddress.getAllByName(host)),
                 socketDecorator),
@@ -86,12 +125,30 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
-    executeGuarded(group, task);
+    executeGuarded(tasks, task);
   }
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    submitUnlessClosed(() -> group.schedule(() -> runGuarded(task), delayNanos, NANOSECONDS));
+    submitUnlessClosed(() -> taskGroup.schedule(() -> dispatchTask(task), delayNanos, NANOSECONDS));
+  }
+
+  /**
+   * Runs {@code task} at the multiples of {@code intervalNanos} on the wall clock, but no sooner
+   * than half an interval after its last run. The timers of all nodes then coincide, so their
+   * messages share writes and wake-ups. A step of that clock changes only the phase. Measurements:
+   * journal/wake-ups.md.
+   */
+  @Override
+  public void scheduleRepeatedly(long intervalNanos, Runnable task) {
+    long wallNanos = Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
+    long minDelayNanos = intervalNanos / 2;
+    schedule(
+        minDelayNanos + Math.floorMod(-(wallNanos + minDelayNanos), intervalNanos),
+        () -> {
+          task.run();
+          scheduleRepeatedly(intervalNanos, task);
+        });
   }
 
   @Override
@@ -116,9 +173,9 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  /** Runs {@code task} on this loop: at once if the caller is its thread. */
+  /** Runs {@code task} on this loop: at once if the caller is its only thread. */
   void dispatchTask(Runnable task) {
-    if (group.next().inEventLoop()) {
+    if (acceptedGroup.equals(group) && group.next().inEventLoop()) {
       runGuarded(task);
     } else {
       execute(task);
@@ -160,7 +217,8 @@ public final class SystemEventLoop implements EventLoop, AutoCloseable {
   public void close() {
     closed = true;
     group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
-    ioGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    acceptedGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    dialedGroup.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     workerThreads.forEach(ExecutorService::close);
   }
 }

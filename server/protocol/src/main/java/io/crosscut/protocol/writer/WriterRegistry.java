@@ -18,7 +18,9 @@ import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.IdentifyProcess;
 import io.crosscut.protocol.message.WriterProtocol.LastWriter;
 import io.crosscut.protocol.message.WriterProtocol.Priority;
+import io.crosscut.protocol.message.WriterProtocol.RenewClaim;
 import io.crosscut.protocol.message.WriterProtocol.WriterClaim;
+import io.crosscut.protocol.message.WriterProtocol.WriterTerm;
 import io.crosscut.protocol.message.WriterProtocol.WriterVote;
 import io.crosscut.protocol.session.Acceptor;
 import io.crosscut.protocol.topology.TopologyVersion;
@@ -37,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A witness's side of the writer election (rule 18). The vote for an agent belongs to a connection,
  * because clones of a virtual machine's memory differ in nothing else. It stays there until that
- * connection returns it, closes or times out.
+ * connection returns it, closes or times out. Among the agents of an external source, it always
+ * goes to the running one of the highest rank.
  *
  * <p>It also keeps each {@link Candidate#unreportedBreak} until the witness has a topology that has
  * an alert for it, or in which the writer has found no loss.
@@ -75,6 +78,11 @@ public final class WriterRegistry {
 
   /** Five claims, and less than the timeout after which a dialer replaces its connection. */
   private static final long READ_IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A longer interval between two renewals shows a delay of the link or of this node. */
+  private static final long MAX_RENEWAL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final long MAX_LEASE_NANOS = MILLISECONDS.toNanos(2000);
 
   static final int MAX_COMPETING_CLAIMS = 8;
   private static final long MAX_QUEUED_BYTES = 64 << 10;
@@ -141,7 +149,8 @@ public final class WriterRegistry {
     }
 
     void grantFreeVote() {
-      if (grantee != null && grantee.isRunning()) {
+      Member previous = grantee;
+      if (previous != null && previous.isRunning() && previous.getCandidate().term() == null) {
         return;
       }
       grantee =
@@ -149,7 +158,8 @@ public final class WriterRegistry {
               .filter(member -> member.isRunning() && member.getPriority() != Priority.REFUSED)
               .max(Comparator.comparing(member -> CandidateRank.of(member.getCandidate())))
               .orElse(null);
-      if (grantee != null) {
+      if (grantee != null && !grantee.equals(previous)) {
+        claimants.forEach(member -> member.soleActivityNanos = 0);
         lastGrantee = grantee;
         grantee.grant =
             new Grant(
@@ -182,6 +192,11 @@ public final class WriterRegistry {
     private long processId;
     private @Nullable WriterClaim claim;
     private long claimedAtNanos;
+
+    /** For how long this process has been heard since the grantee was. */
+    private long soleActivityNanos;
+
+    private boolean isLeaseExpired;
     private @Nullable Grant grant;
     private @Nullable WriterVote sentVote;
 
@@ -202,6 +217,12 @@ public final class WriterRegistry {
           switch (message) {
             case IdentifyProcess(long identified) -> processId = identified;
             case WriterClaim received -> acceptClaim(received);
+            case RenewClaim() -> {
+              if (claim != null) {
+                renewLease();
+                election.grantFreeVote();
+              }
+            }
             default -> session.onMessage(message);
           }
         }
@@ -239,7 +260,7 @@ public final class WriterRegistry {
         election.grantee = null;
       }
       claim = received;
-      claimedAtNanos = clock.getMonotonicNanos();
+      renewLease();
       // A claim that precedes a new grant cannot have been compared with its predecessor.
       isPredecessor = equals(election.grantee) && received.replacesPredecessor();
       Candidate candidate = received.candidate();
@@ -248,13 +269,28 @@ public final class WriterRegistry {
       }
       if (isPredecessor) {
         file.removeUncomparedClaims(election.agent, stored -> stored.id() == id);
-      } else if (candidate.tail() != null) {
+      } else if (candidate.tail() != null && candidate.term() == null) {
         file.putUncomparedClaim(election.agent, new CompetingClaim(id, candidate, false, false));
       }
       updateReporters(received);
 
       election.grantFreeVote();
       sendVote();
+    }
+
+    private void renewLease() {
+      long intervalNanos = clock.getMonotonicNanos() - claimedAtNanos;
+      claimedAtNanos += intervalNanos;
+      isLeaseExpired = false;
+      Member grantee = election.grantee;
+      WriterTerm term = grantee == null ? null : grantee.getCandidate().term();
+      if (equals(grantee)) {
+        election.claimants.forEach(member -> member.soleActivityNanos = 0);
+      } else if (grantee != null && term != null) {
+        soleActivityNanos += Math.clamp(intervalNanos, 0, MAX_RENEWAL_INTERVAL_NANOS);
+        grantee.isLeaseExpired |=
+            getPriority() == Priority.CURRENT && soleActivityNanos > term.leaseNanos();
+      }
     }
 
     private void updateReporters(WriterClaim received) {
@@ -287,13 +323,19 @@ public final class WriterRegistry {
     private List<CompetingClaim> listCompetitors() {
       Map<Long, CompetingClaim> claimsById = new LinkedHashMap<>();
       election.claimants.stream()
-          .filter(other -> other.isRunning() || !other.isPredecessor)
+          .filter(
+              other ->
+                  other.isRunning()
+                      || (!other.isPredecessor && other.getCandidate().term() == null))
           .forEach(
               other ->
                   claimsById.put(
                       other.id,
                       new CompetingClaim(
-                          other.id, other.getCandidate(), other.isRunning(), other.isCompared())));
+                          other.id,
+                          other.getPublishedCandidate(),
+                          other.isRunning(),
+                          other.isCompared())));
       for (CompetingClaim reporter :
           file.listReporters(election.agent.timeline(), election.agent.name())) {
         claimsById.merge(reporter.id(), reporter, (last, stored) -> last.running() ? last : stored);
@@ -306,17 +348,14 @@ public final class WriterRegistry {
 
     private void closeMember() {
       closed = true;
-      if (isPredecessor) {
+      if (isPredecessor || (claim != null && getCandidate().term() != null)) {
         election.claimants.remove(this);
       }
       election.grantFreeVote();
     }
 
     private void sendVote() {
-      Grant state =
-          equals(election.grantee) && grant != null
-              ? grant
-              : new Grant(0, witness.getNewestMarker(election.agent), findPredecessor());
+      Grant state = equals(election.grantee) && grant != null ? grant : describeLastWriter();
       Member grantee = election.grantee;
       WriterVote vote =
           new WriterVote(
@@ -335,6 +374,17 @@ public final class WriterRegistry {
       }
     }
 
+    /** An agent of an external source compares nothing before it has the vote. */
+    private Grant describeLastWriter() {
+      return getCandidate().term() == null
+          ? new Grant(0, witness.getNewestMarker(election.agent), findPredecessor())
+          : new Grant(0, NewestMarker.NONE, null);
+    }
+
+    private Candidate getPublishedCandidate() {
+      return getCandidate().term() == null ? getCandidate() : getCandidate().removeLogState();
+    }
+
     private @Nullable LastWriter findPredecessor() {
       return file.findWriter(election.agent, getCandidate().sequence().source());
     }
@@ -344,7 +394,14 @@ public final class WriterRegistry {
     }
 
     private boolean isRunning() {
-      return !closed && clock.getMonotonicNanos() - claimedAtNanos < READ_IDLE_TIMEOUT_NANOS;
+      WriterTerm term = claim == null ? null : getCandidate().term();
+      long timeoutNanos =
+          term != null
+              ? Math.clamp(term.leaseNanos(), READ_IDLE_TIMEOUT_NANOS, MAX_LEASE_NANOS)
+              : READ_IDLE_TIMEOUT_NANOS;
+      return !closed
+          && !isLeaseExpired
+          && clock.getMonotonicNanos() - claimedAtNanos < timeoutNanos;
     }
 
     private WriterClaim getClaim() {

@@ -11,7 +11,10 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FramesTest {
   private static final SequenceId SEQUENCE = new SequenceId("s", 1, 1, 0);
@@ -30,15 +33,47 @@ class FramesTest {
     assertThat(Frames.decode(plain)).isEqualTo(Arrays.copyOf(noise, 9_000));
   }
 
-  @Test
-  void minimizingTheSizeShrinksTextThatHasNoRepetitions() throws IOException {
-    byte[] digits = new BigInteger(100_000, new Random(1)).toString().getBytes(UTF_8);
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 10_000, 1_000_000})
+  void selectsZstdForTextThatHasNoRepetitions(int byteCount) throws IOException {
+    Random random = new Random(1);
+    byte[] digits = new byte[byteCount];
+    for (int index = 0; index < byteCount; index++) {
+      digits[index] = (byte) ('0' + random.nextInt(10));
+    }
 
-    Frame frame = Frames.encode(SEQUENCE, SET, 0, digits, digits.length, Compression.ZSTD);
+    Frame frame = Frames.encode(SEQUENCE, SET, 0, digits, byteCount);
 
     assertThat(frame.compression()).isEqualTo(Compression.ZSTD);
-    assertThat(frame.payload().length).isLessThan(digits.length / 2);
+    assertThat(frame.payload().length).isLessThan(byteCount / 2);
     assertThat(Frames.decode(frame)).isEqualTo(digits);
+  }
+
+  @Test
+  void selectsLz4ForRandomBytesBetweenRepetitions() throws IOException {
+    byte[] content = new byte[Frames.TARGET_BYTES];
+    new Random(1).nextBytes(content);
+    for (int offset = 0; offset < content.length; offset += 512) {
+      Arrays.fill(content, offset, offset + 256, (byte) 'a');
+    }
+
+    Frame frame = Frames.encode(SEQUENCE, SET, 0, content, content.length);
+
+    assertThat(frame.compression()).isEqualTo(Compression.LZ4);
+    assertThat(Frames.decode(frame)).isEqualTo(content);
+  }
+
+  @Test
+  void payloadDoesNotDependOnEarlierFrames() throws Exception {
+    byte[] digits = new BigInteger(100_000, new Random(1)).toString().getBytes(UTF_8);
+    FutureTask<Frame> first =
+        new FutureTask<>(() -> Frames.encode(SEQUENCE, SET, 0, digits, digits.length));
+    Thread.ofPlatform().start(first);
+
+    var _ = Frames.encode(SEQUENCE, SET, 0, digits, digits.length / 2);
+    Frame later = Frames.encode(SEQUENCE, SET, 0, digits, digits.length);
+
+    assertThat(later.payload()).isEqualTo(first.get().payload());
   }
 
   @Test

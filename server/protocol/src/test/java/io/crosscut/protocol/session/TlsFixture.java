@@ -72,7 +72,7 @@ final class TlsFixture implements Closeable {
   }
 
   private Platform createPlatform(Credentials credentials, int ioThreadCount) {
-    loops.add(new SystemEventLoop(ioThreadCount));
+    loops.add(new SystemEventLoop(ioThreadCount, _ -> {}));
     return loops.getLast().createPlatform(new SystemClock(), new SystemDisk(), credentials);
   }
 

@@ -65,6 +65,18 @@ final class SourceLossesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alertAwaitsTheEpochOfItsProofOnlyInARunningTimeline(boolean hasTimelineEnded) {
+    Proof laterProof = new Proof(1000, RUN, 2_000_000_000, 50, 0);
+
+    LossAlert alert =
+        LossAlert.create(source, "detail", List.of(laterProof), 100, 0, hasTimelineEnded)
+            .orElseThrow();
+
+    assertThat(alert.isAcknowledged(101)).isEqualTo(hasTimelineEnded);
+  }
+
   @Test
   void breakAcceptsAnyDependencyOnlyInTheCutsThatNoAcknowledgementUnflags() {
     reportUnclosedCut(70, LOST_PROOF, 0);
@@ -127,6 +139,17 @@ final class SourceLossesTest {
     assertThat(source.alerts())
         .map(LossAlert::lastIntactEpoch)
         .containsExactly(50L, ACKNOWLEDGED_EPOCH);
+  }
+
+  @Test
+  void breakForAWriteThatAnAlertHasReportedRaisesNoSecondAlert() {
+    raiseAlert(LOST_PROOF);
+    List<LossAlert> alerts = source.alerts();
+
+    reportUnclosedCut(500, LOST_PROOF, 400);
+
+    assertThat(source.breaks()).hasSize(1);
+    assertThat(source.alerts()).hasSize(1).isEqualTo(alerts);
   }
 
   @Test

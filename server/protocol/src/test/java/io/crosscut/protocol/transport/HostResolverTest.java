@@ -51,7 +51,8 @@ class HostResolverTest {
             .withTls(new TlsConfig(tlsDirectory, null));
     CertificateAuthority.issueMissing(config);
     network =
-        new NettyNetwork(loop, group, Credentials.loadOperator(config), this::awaitAnswer, _ -> {});
+        new NettyNetwork(
+            loop, group, group, Credentials.loadOperator(config), this::awaitAnswer, _ -> {});
     literal = ports.allocateAddress();
     named = new Address("server.test", literal.port());
     serverAddress = Optional.of(List.of(InetAddress.ofLiteral(literal.host())));

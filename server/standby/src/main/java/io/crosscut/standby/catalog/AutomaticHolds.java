@@ -78,7 +78,10 @@ final class AutomaticHolds {
   private static long selectCut(Flag flag, Retention retention, CatalogHost host) {
     IntervalSet savedEpochs = host.getWatermark().savedEpochs();
     long epoch = findNewestThrough(savedEpochs, getLastClosedEpoch(flag));
-    if (retention.selectRestorable(savedEpochs).contains(epoch)) {
+    if (retention
+        .selectRestorable(savedEpochs)
+        .unite(retention.listArchivedCuts())
+        .contains(epoch)) {
       return epoch;
     }
     long provisionalEpoch = retention.getPolicy().provisionalEpoch();

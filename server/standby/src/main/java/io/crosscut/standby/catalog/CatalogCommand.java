@@ -1,5 +1,7 @@
 package io.crosscut.standby.catalog;
 
+import io.crosscut.protocol.message.ArchiveState;
+import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
 import io.crosscut.protocol.message.Retention;
 import java.util.List;
@@ -26,6 +28,18 @@ sealed interface CatalogCommand {
    */
   record HoldClosedCut(long timeMs, long lastClosedEpoch, long heldEpoch)
       implements CatalogCommand {}
+
+  /**
+   * Records the day that the saved cuts have reached.
+   *
+   * @param day see {@link CatalogState#scheduleDay}
+   * @param hold on the cut at the end of the preceding day, if the schedule keeps it
+   */
+  record AdvanceSchedule(long timeMs, long day, DecisionProtocol.@Nullable PlaceHold hold)
+      implements CatalogCommand {}
+
+  /** Attaches an archive, or replaces its state except for the held and leased cuts. */
+  record UpdateArchive(long timeMs, ArchiveState archive) implements CatalogCommand {}
 
   /**
    * Records the newest announced cut, removes lapsed leases and sets the floor.

@@ -1,5 +1,6 @@
 package io.crosscut.standby.catalog;
 
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
@@ -21,6 +22,9 @@ public interface CatalogHost {
   boolean isRecovering();
 
   boolean storesCut(long epoch);
+
+  /** Returns the restorable cuts of which no reachable standby has an intact copy. */
+  IntervalSet getLostEpochs();
 
   /** Returns the highest floor that keeps an intact cut. */
   long getFloorLimit();

@@ -13,7 +13,6 @@ import io.crosscut.platform.Platform;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.protocol.message.DecisionProtocol.LeaseGrant;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.session.Acceptor;
@@ -53,15 +52,19 @@ final class CatalogMember {
   private @Nullable Exclusion exclusion;
 
   CatalogMember(
-      Platform platform, ClusterConfig config, StandbyConfig self, Hello hello, CatalogHost host)
+      Platform platform,
+      ClusterConfig config,
+      StandbyConfig self,
+      Hello hello,
+      CatalogHost host,
+      ArchiveTracker archive)
       throws IOException {
     this.host = host;
     clock = platform.clock();
     Map<String, Address> peers =
         config.listPeers(self).stream()
             .collect(Collectors.toMap(StandbyConfig::name, StandbyConfig::address));
-    proposer =
-        new CatalogProposer(platform.clock(), config.getRetention(), host, this::proposeCommand);
+    proposer = new CatalogProposer(platform.clock(), config, archive, host, this::proposeCommand);
     member =
         new GroupMember<>(
             platform,
@@ -80,8 +83,8 @@ final class CatalogMember {
     return proposer;
   }
 
-  List<LeaseGrant> listLeases() {
-    return appliedState.createView().leases();
+  Map<String, Long> getFollowerEpochs() {
+    return appliedState.getFollowers().epochsByLocation();
   }
 
   List<Promotion> getPromotions() {
@@ -159,7 +162,7 @@ final class CatalogMember {
               LOGGER.info(
                   "timeline {} continues cut {} in {}",
                   promotion.timeline(),
-                  promotion.finalWatermark().epoch(),
+                  promotion.getEpoch(),
                   promotion.location()));
     }
     appliedState = state;

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.crosscut.consensus.GroupMember;
 import io.crosscut.consensus.MemberStatus;
 import io.crosscut.platform.Clock;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.LeaseGrant;
@@ -14,6 +15,7 @@ import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
 import io.crosscut.protocol.message.DecisionProtocol.Outcome;
 import io.crosscut.protocol.message.DecisionProtocol.PutLease;
 import io.crosscut.protocol.message.DecisionProtocol.ReadCatalog;
+import io.crosscut.protocol.message.DecisionProtocol.SetArchiveRetention;
 import io.crosscut.protocol.message.DecisionProtocol.SetRetention;
 import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
 import io.crosscut.standby.catalog.CatalogCommand.Execute;
@@ -21,7 +23,6 @@ import io.crosscut.standby.catalog.CatalogCommand.HoldClosedCut;
 import io.crosscut.standby.catalog.CatalogCommand.RecoverRetention;
 import io.crosscut.standby.catalog.CatalogCommand.Tick;
 import io.crosscut.standby.catalog.CatalogState.RenewedLease;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,9 +58,11 @@ final class CatalogProposer {
   private final CatalogHost host;
   private final ObjIntConsumer<CatalogCommand> log;
   private final CatalogClock catalogClock;
+  private final ArchiveTracker archive;
   private final long startedAtNanos;
   private final Queue<Request> requests = new ArrayDeque<>();
   private final LeaseFloorLimit leaseLimit = new LeaseFloorLimit();
+  private final HoldSchedule schedule = new HoldSchedule();
   private long configuredRetentionMs;
   private MemberStatus status = MemberStatus.INITIAL;
   private long statusChangedAtNanos;
@@ -69,18 +72,26 @@ final class CatalogProposer {
 
   /** Creates a proposer that passes each command and its term to {@code log}. */
   CatalogProposer(
-      Clock clock, Duration retention, CatalogHost host, ObjIntConsumer<CatalogCommand> log) {
+      Clock clock,
+      ClusterConfig config,
+      ArchiveTracker archive,
+      CatalogHost host,
+      ObjIntConsumer<CatalogCommand> log) {
     this.clock = clock;
     this.host = host;
     this.log = log;
+    this.archive = archive;
     catalogClock = new CatalogClock(clock);
     startedAtNanos = clock.getMonotonicNanos();
     lastTickAtNanos = startedAtNanos;
-    setRetention(retention);
+    updateConfig(config);
   }
 
-  void setRetention(Duration retention) {
-    configuredRetentionMs = retention.toMillis();
+  void updateConfig(ClusterConfig config) {
+    configuredRetentionMs = config.getRetention().toMillis();
+    schedule.updateConfig(config.schedule());
+    archive.setConfiguredPeriod(
+        config.archive() == null ? 0 : config.archive().getRetention().toMillis());
   }
 
   void submitOperation(LogOperation operation, Consumer<Outcome> callback) {
@@ -105,6 +116,7 @@ final class CatalogProposer {
     if (!newStatus.equals(status)) {
       status = newStatus;
       statusChangedAtNanos = clock.getMonotonicNanos();
+      archive.resetObservations();
       abortRequests();
     }
     if (hasNewCommand && proposal != null) {
@@ -124,6 +136,10 @@ final class CatalogProposer {
     }
     Tick tick = createTick();
     Optional<HoldClosedCut> breakHold = AutomaticHolds.findBreakHold(state, host, tick.timeMs());
+    Optional<CatalogCommand> scheduledCommand =
+        schedule.findCommand(state, host, tick.timeMs(), clock.getWallMicros() / 1000);
+    Optional<CatalogCommand.UpdateArchive> archiveUpdate =
+        archive.findUpdate(state, host, tick.timeMs());
     boolean isPromotionPending = host.getTimeline() > host.getWatermark().timeline();
     if (host.getRetention().isNewerThan(state.retention())
         && !host.getRetention().mayHaveDroppedFloor(state.retention(), isPromotionPending)) {
@@ -131,8 +147,12 @@ final class CatalogProposer {
       proposeOwnCommand(new RecoverRetention(tick.timeMs(), host.getRetention()));
     } else if (tick.retentionMs() > state.retention().getPolicy().periodMs()) {
       proposeOwnCommand(new Execute(tick.timeMs(), new SetRetention(tick.retentionMs())));
+    } else if (archiveUpdate.isPresent()) {
+      proposeOwnCommand(archiveUpdate.get());
     } else if (breakHold.isPresent()) {
       proposeOwnCommand(breakHold.get());
+    } else if (scheduledCommand.isPresent()) {
+      proposeOwnCommand(scheduledCommand.get());
     } else if (needsIntactCutLease(tick)) {
       proposeOwnCommand(
           new Execute(
@@ -150,7 +170,12 @@ final class CatalogProposer {
       Request request = requests.remove();
       Optional<Outcome> rejection =
           OperationValidator.findRejection(
-              request.operation(), state.createView(), host, configuredRetentionMs);
+                  request.operation(), state.createView(), host, configuredRetentionMs)
+              .or(
+                  () ->
+                      request.operation() instanceof SetArchiveRetention change
+                          ? archive.findRejection(change)
+                          : Optional.empty());
       proposal = new Proposal(rejection, request.callback());
       // A rejection also waits for a commit, which proves that it was based on the newest state.
       log.accept(
@@ -182,6 +207,9 @@ final class CatalogProposer {
         clock.getMonotonicNanos() - statusChangedAtNanos > LEASE_GRACE_PERIOD_NANOS;
     long candidateEpoch =
         Math.min(state.announcements().findFloorCandidate(timeMs, retentionMs), announcedEpoch);
+    // Rule 33: the floor passes no cut that the archive lacks.
+    candidateEpoch =
+        Math.min(candidateEpoch, ArchiveRules.findFirstPendingCut(state.retention(), host) - 1);
     List<Long> lapsedLeaseIds = new ArrayList<>();
     List<LeaseGrant> leases = new ArrayList<>();
     for (RenewedLease lease : state.leasesById().values()) {

@@ -7,7 +7,6 @@ import io.crosscut.platform.Disk;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
-import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.CancelSeal;
 import io.crosscut.protocol.message.DecisionProtocol.CheckCut;
 import io.crosscut.protocol.message.DecisionProtocol.CheckPromotion;
@@ -49,7 +48,7 @@ public final class CatalogService {
   private final FenceController fenceController;
   private final Optional<CatalogMember> member;
   private final LeaseForwarder leaseForwarder;
-  private final FollowerTracker followers = new FollowerTracker();
+  private final ArchiveTracker archive;
 
   /**
    * Recovers the log under the node's data directory, which the caller has locked. A full {@code
@@ -64,11 +63,12 @@ public final class CatalogService {
       CatalogHost host)
       throws IOException {
     this.host = host;
+    archive = new ArchiveTracker(platform.random());
     fenceController = new FenceController(platform, plainDisk, self.dataDirectory(), host);
     leaseForwarder = new LeaseForwarder(platform, config.listPeers(self), hello);
     member =
         self.getGroup() == ClusterConfig.CATALOG_GROUP
-            ? Optional.of(new CatalogMember(platform, config, self, hello, host))
+            ? Optional.of(new CatalogMember(platform, config, self, hello, host, archive))
             : Optional.empty();
     platform
         .loop()
@@ -77,16 +77,20 @@ public final class CatalogService {
             () -> {
               member.ifPresent(log -> log.getProposer().proposeNextCommand());
               fenceController.removeUnusedSeal();
-              member.ifPresent(
-                  log ->
-                      followers.updateLeases(
-                          log.listLeases(), platform.clock().getMonotonicNanos()));
             });
   }
 
   /** Returns whether this node's log has yet to catch up with its peers after its start. */
   public boolean isRecovering() {
     return member.filter(CatalogMember::isRecovering).isPresent();
+  }
+
+  public ArchiveTracker getArchiveTracker() {
+    return archive;
+  }
+
+  public boolean isLeader() {
+    return member.filter(CatalogMember::isLeader).isPresent();
   }
 
   /** Returns the newest promotion that this node has applied from the log. */
@@ -108,15 +112,9 @@ public final class CatalogService {
         .toList();
   }
 
-  /** Returns {@link FollowerTracker#getEpochs} without the copies that were promoted since. */
+  /** See {@link FollowerRegistry#epochsByLocation}. */
   public Map<String, Long> getFollowerEpochs() {
-    Map<String, Long> epochs = followers.getEpochs();
-    for (Promotion promotion : member.map(CatalogMember::getPromotions).orElse(List.of())) {
-      if (epochs.getOrDefault(promotion.location(), 0L) <= promotion.finalWatermark().epoch()) {
-        epochs.remove(promotion.location());
-      }
-    }
-    return epochs;
+    return member.map(CatalogMember::getFollowerEpochs).orElse(Map.of());
   }
 
   /** See {@link FenceController#hasWithdrawnSeal}. */
@@ -136,7 +134,7 @@ public final class CatalogService {
 
   /** Applies an edited configuration. */
   public void updateConfig(ClusterConfig config) {
-    member.ifPresent(log -> log.getProposer().setRetention(config.getRetention()));
+    member.ifPresent(log -> log.getProposer().updateConfig(config));
   }
 
   /**
@@ -148,18 +146,16 @@ public final class CatalogService {
 
   /**
    * Performs an operator's request, or a lease operation that a peer forwards, and replies on
-   * {@code connection}.
+   * {@code connection}. {@code listener} receives the outcome first.
    */
-  public void handleOperatorMessage(DecisionProtocol message, Connection connection) {
-    if (!(message
-        instanceof DecisionRequest(long id, Operation operation, _, boolean needsForwarding))) {
-      connection.close();
-      return;
-    }
-    Consumer<Outcome> callback = outcome -> connection.send(new DecisionReply(id, outcome));
+  public void executeRequest(
+      DecisionRequest request, Connection connection, Consumer<Outcome> listener) {
+    Operation operation = request.operation();
+    Consumer<Outcome> callback =
+        listener.andThen(outcome -> connection.send(new DecisionReply(request.id(), outcome)));
     switch (operation) {
       case LogOperation _
-          when needsForwarding
+          when request.needsForwarding()
               && operation.isLeaseOperation()
               && !host.isRecovering()
               && member.filter(log -> !log.isLeader()).isPresent() ->
@@ -173,7 +169,7 @@ public final class CatalogService {
       // DroppedCutGuard.
       case Fence _ when member.isEmpty() && host.isRecovering() -> callback.accept(RECOVERING);
       case Fence fence -> fenceController.fenceTimeline(fence, callback);
-      case RequestSeal request -> callback.accept(fenceController.requestSeal(request));
+      case RequestSeal seal -> callback.accept(fenceController.requestSeal(seal));
       case CheckSeal(int timeline) -> callback.accept(fenceController.checkSeal(timeline));
       case CancelSeal(long requesterId) -> {
         fenceController.cancelSeal(requesterId);

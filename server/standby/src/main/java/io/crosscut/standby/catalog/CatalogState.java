@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param tickRetentionMs that of the last tick, which is the effective value in a log of version
  *     1.0.0; absent in its snapshots
  * @param handledBreakEpochs of each {@link CatalogCommand.HoldClosedCut}; absent likewise
+ * @param scheduleDay the day, counted from 1970, at whose end the schedule next holds a cut; 0
+ *     without a schedule
+ * @param archiveAnnouncements sampled over the archive's retention; null without an archive
+ * @param followers absent in the snapshots of releases up to 2.0.0
  */
 record CatalogState(
     long version,
@@ -30,7 +34,10 @@ record CatalogState(
     NavigableMap<Long, RenewedLease> leasesById,
     List<Promotion> promotions,
     @Nullable Long tickRetentionMs,
-    @Nullable List<Long> handledBreakEpochs) {
+    @Nullable List<Long> handledBreakEpochs,
+    long scheduleDay,
+    @Nullable AnnouncementHistory archiveAnnouncements,
+    @Nullable FollowerRegistry followers) {
   /** A lease and the catalog time of its last renewal. */
   record RenewedLease(LeaseGrant grant, long renewedAtMs) {}
 
@@ -44,7 +51,14 @@ record CatalogState(
           new TreeMap<>(),
           List.of(),
           null,
+          null,
+          0,
+          null,
           null);
+
+  FollowerRegistry getFollowers() {
+    return requireNonNullElse(followers, FollowerRegistry.EMPTY);
+  }
 
   List<Long> listHandledBreakEpochs() {
     return requireNonNullElse(handledBreakEpochs, List.of());

@@ -3,9 +3,13 @@ package io.crosscut.standby.catalog;
 import io.crosscut.consensus.GroupMember;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.config.Durations;
+import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.DecisionProtocol.AcknowledgeBreaks;
+import io.crosscut.protocol.message.DecisionProtocol.ActivateHost;
 import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
 import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
+import io.crosscut.protocol.message.DecisionProtocol.FinalizePlacement;
 import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
 import io.crosscut.protocol.message.DecisionProtocol.Outcome;
 import io.crosscut.protocol.message.DecisionProtocol.PlaceHold;
@@ -15,15 +19,24 @@ import io.crosscut.protocol.message.DecisionProtocol.ReadCatalog;
 import io.crosscut.protocol.message.DecisionProtocol.Refused;
 import io.crosscut.protocol.message.DecisionProtocol.ReleaseHold;
 import io.crosscut.protocol.message.DecisionProtocol.ReleaseLease;
+import io.crosscut.protocol.message.DecisionProtocol.RemoveFollower;
+import io.crosscut.protocol.message.DecisionProtocol.ReplacePlacement;
+import io.crosscut.protocol.message.DecisionProtocol.SetArchiveRetention;
 import io.crosscut.protocol.message.DecisionProtocol.SetRetention;
 import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
+import io.crosscut.protocol.message.HoldTerms;
 import io.crosscut.protocol.message.Retention;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** Decides whether a {@link LogOperation} may be applied to the committed state. */
 final class OperationValidator {
-  /** Each hold below the floor costs every standby a base of all live data. */
+  /** Exceeds the holds of the largest schedule, which this limit does not stop. */
   static final int MAX_HOLD_COUNT = 256;
+
+  private static final long MAX_END_MS = Instant.parse("9999-12-31T23:59:59Z").toEpochMilli();
 
   private static final int MAX_LEASE_COUNT = 256;
 
@@ -46,22 +59,48 @@ final class OperationValidator {
           "the request has " + byteCount + " bytes; the limit is " + MAX_OPERATION_BYTES);
     }
     return switch (operation) {
-      case PlaceHold hold -> validateHold(hold.epoch(), view, host);
+      case PlaceHold hold -> validateHold(hold, view, host);
       case PutLease lease -> validateLease(lease, view, host);
       case CommitPromotion commit -> validatePromotion(commit.promotion(), view);
       case SetRetention request -> validateRetention(request.periodMs(), configuredRetentionMs);
       case AcknowledgeBreaks request -> requireAnnounced(request.epoch(), view, host);
-      case ReadCatalog _, ReleaseHold _, ReleaseLease _ -> Optional.empty();
+      case SetArchiveRetention request ->
+          request.periodMs() > 0
+              ? Optional.empty()
+              : validateDetachment(request, view.retention(), host);
+      case ReadCatalog _, ReleaseHold _, ReleaseLease _, RemoveFollower _ -> Optional.empty();
+      case ReplacePlacement _, FinalizePlacement _, ActivateHost _ -> Optional.empty();
     };
   }
 
-  private static Optional<Outcome> validateHold(long epoch, CatalogView view, CatalogHost host) {
+  private static Optional<Outcome> validateHold(
+      PlaceHold hold, CatalogView view, CatalogHost host) {
+    long epoch = hold.epoch();
     Retention retention = view.retention();
     if (isExpired(epoch, retention)) {
       return refuseExpiredCut(epoch, retention);
     }
-    if (retention.heldEpochs().size() >= MAX_HOLD_COUNT
-        && !retention.heldEpochs().contains(epoch)) {
+    if (hold.label().length() > HoldTerms.MAX_LABEL_LENGTH
+        || hold.label().chars().anyMatch(Character::isISOControl)) {
+      return createRefusal(
+          "the label must be one line of up to " + HoldTerms.MAX_LABEL_LENGTH + " characters");
+    }
+    if (hold.durationMs() < 0
+        || hold.durationMs() > hold.endsAtMs()
+        || hold.endsAtMs() > MAX_END_MS) {
+      return createRefusal("the end of a hold must be in the future, and before the year 10000");
+    }
+    Optional<Instant> end =
+        retention.getPolicy().findHoldTerms(epoch).flatMap(HoldTerms::findEndTime);
+    if (hold.endsAtMs() != 0 && end.isPresent() && hold.endsAtMs() < end.get().toEpochMilli()) {
+      return createRefusal(
+          "cut "
+              + epoch
+              + " is already held until "
+              + end.get()
+              + ", and a hold can only be extended");
+    }
+    if (retention.listHolds().size() >= MAX_HOLD_COUNT && !retention.listHolds().contains(epoch)) {
       return createRefusal(
           "the limit of "
               + MAX_HOLD_COUNT
@@ -83,8 +122,7 @@ final class OperationValidator {
                     + ", so copy the edited file to every standby"));
   }
 
-  private static Optional<Outcome> requireAnnounced(
-      long epoch, CatalogView view, CatalogHost host) {
+  static Optional<Outcome> requireAnnounced(long epoch, CatalogView view, CatalogHost host) {
     // The watermark of host has the dropped cuts until it adopts the committed promotion.
     boolean isDropped =
         view.promotions().stream()
@@ -147,6 +185,11 @@ final class OperationValidator {
       // The command would change nothing, and is the only one that can fill the log with its size.
       return Optional.of(view);
     }
+    if (promotion.isRewind() && !view.retention().isOnStandbys(promotion.getEpoch())) {
+      return createRefusal(
+          "cut %d has expired on the standbys, which already refuse the former production; promote a cut from %d on"
+              .formatted(promotion.getEpoch(), view.retention().floorEpoch()));
+    }
     boolean hasStarted =
         promotion.finalWatermark().timeline() >= timeline
             || view.promotions().stream().anyMatch(other -> other.timeline() > timeline);
@@ -159,12 +202,46 @@ final class OperationValidator {
   }
 
   private static boolean isExpired(long epoch, Retention retention) {
-    return epoch < retention.floorEpoch() && !retention.listBaseEpochs().contains(epoch);
+    return !retention.isOnStandbys(epoch) && !retention.listArchivedCuts().contains(epoch);
   }
 
   private static Optional<Outcome> refuseExpiredCut(long epoch, Retention retention) {
     return createRefusal(
-        "cut " + epoch + " has expired; choose a cut from " + retention.floorEpoch() + " on");
+        "cut "
+            + epoch
+            + " has expired; choose a cut from "
+            + Math.min(retention.floorEpoch(), retention.listArchivedCuts().findFirstPresent(0))
+            + " on");
+  }
+
+  /** Refuses to detach the archive while a cut that the standbys keep may need its layers. */
+  private static Optional<Outcome> validateDetachment(
+      SetArchiveRetention request, Retention retention, CatalogHost host) {
+    List<String> currentSources = new ArrayList<>();
+    IntervalSet evictedEpochs = IntervalSet.EMPTY;
+    for (SequenceId stub : retention.listStubs()) {
+      IntervalSet epochs = host.getTopology().getEpochsOf(stub.getDeltas());
+      evictedEpochs = evictedEpochs.unite(epochs);
+      if (epochs.getLast() >= host.getAnnouncedEpoch()) {
+        currentSources.add(stub.source());
+      }
+    }
+    if (!currentSources.isEmpty()) {
+      return createRefusal(
+          "only the archive has the older layers of "
+              + String.join(", ", currentSources)
+              + "; run 'crosscut reseed' for each, and wait for a new cut");
+    }
+    IntervalSet cuts =
+        retention.selectRestorable(host.getWatermark().savedEpochs()).intersect(evictedEpochs);
+    return cuts.isEmpty() || request.abandonsEvictedCuts()
+        ? Optional.empty()
+        : createRefusal(
+            "cuts "
+                + cuts
+                + " are retained or held, and only the archive has their older layers; keep"
+                + " [archive] until the standbys no longer keep them, or pass"
+                + " --abandon-evicted-cuts");
   }
 
   private static Optional<Outcome> createRefusal(String reason) {

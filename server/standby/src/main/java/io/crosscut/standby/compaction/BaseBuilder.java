@@ -1,9 +1,13 @@
 package io.crosscut.standby.compaction;
 
+import static io.crosscut.platform.Invariants.checkInvariant;
+
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.protocol.frame.BaseEncoder;
 import io.crosscut.protocol.frame.BlobExtent;
+import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.LayerSample;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.frame.Transfer;
 import io.crosscut.protocol.frame.Transfer.BlobTransfer;
@@ -22,9 +26,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Folds a base and the deltas after it into the frames of a new base. It sorts the deltas, newest
- * first so that most obsolete mutations are dropped before the sort, and merges the result with the
- * base. One thread uses it. Measurements: journal/compaction-throughput.md.
+ * Produces the frames of a new layer. An unsorted layer is a copy of its deltas' records. For a
+ * sorted one, it sorts the inputs, newest first so that most obsolete mutations are dropped before
+ * the sort, and merges the result with the oldest layer. One thread uses it. Measurements:
+ * journal/compaction-throughput.md.
  */
 final class BaseBuilder implements Closeable {
   private static final long STEP_BYTES = 1 << 20;
@@ -38,21 +43,39 @@ final class BaseBuilder implements Closeable {
   private final CompactionInput input;
   private final MutationSorter sorter;
   private final BaseEncoder encoder;
+  private final GarbageSampler sampler;
   private final Deque<Transfer> transfers = new ArrayDeque<>();
   private final ObsoleteFilter filter = new ObsoleteFilter();
   private long inputIndex;
   private long stepBytes;
-  private @Nullable LiveStateCursor state;
+  private @Nullable RecordCursor state;
   private boolean encoded;
 
+  /** {@code lowerSamples} are those of the layers below {@code base}. */
   BaseBuilder(
-      SequenceId base, DurableState durableState, StoreReader reader, MutationSorter sorter) {
+      SequenceId base,
+      List<LayerSample> lowerSamples,
+      DurableState durableState,
+      StoreReader reader,
+      MutationSorter sorter) {
     this.base = base;
     this.reader = reader;
     this.sorter = sorter;
     storedParts = durableState.getSequence(base).getStoredEpochs();
-    input = new CompactionInput(base, durableState, reader);
+    checkInvariant(
+        base.isIncremental()
+            || durableState
+                .listChain(
+                    base.getDeltas(),
+                    durableState.findStartEpoch(base.getDeltas(), base.baseEpoch()).orElseThrow())
+                .stream()
+                .noneMatch(SequenceId::isStub),
+        "rule 33: the full layer %s would lack the records that only the archive has",
+        base);
+    input = new CompactionInput(base, base.firstEpoch() - 1, durableState, reader);
     inputIndex = input.getInputCount() - 1;
+    state = base.isSorted() ? null : new CopyCursor(input);
+    sampler = new GarbageSampler(lowerSamples);
     SourceHistory source =
         durableState.getTopology().findSource(base.timeline(), base.source()).orElseThrow();
     encoder = new BaseEncoder(base, source.getDefinitionAt(base.baseEpoch()).streams().size());
@@ -72,22 +95,23 @@ final class BaseBuilder implements Closeable {
     long startBytes = input.getReadBytes();
     stepBytes = 0;
     List<Frame> frames = List.of();
-    if (inputIndex >= input.getPartCount()) {
-      sortDeltas();
-    } else if (state != null) {
+    if (state != null) {
       frames = buildFrames(state);
+    } else if (inputIndex >= input.getSortedCount()) {
+      sortInputs();
     } else if (sorter.mergeRuns(STEP_BYTES)) {
       stepBytes = STEP_BYTES;
     } else {
       state =
           new LiveStateCursor(
-              new MergingCursor(new BaseCursor(input, filter), sorter.openCursor()));
+              new MergingCursor(new BaseCursor(input, filter), sorter.openCursor()),
+              base.isIncremental());
     }
     stepBytes += input.getReadBytes() - startBytes;
     return frames;
   }
 
-  private void sortDeltas() throws IOException {
+  private void sortInputs() throws IOException {
     RecordSink splitter =
         new MutationSplitter(
             filter, (sortKey, mutation) -> sorter.addEntry(inputIndex, sortKey, mutation));
@@ -95,7 +119,7 @@ final class BaseBuilder implements Closeable {
     while (input.getReadBytes() < endBytes) {
       if (!input.readNextFrame(inputIndex, splitter)) {
         filter.startDelta();
-        if (--inputIndex < input.getPartCount()) {
+        if (--inputIndex < input.getSortedCount()) {
           filter.stopFilteringKeys();
           return;
         }
@@ -103,7 +127,7 @@ final class BaseBuilder implements Closeable {
     }
   }
 
-  private List<Frame> buildFrames(LiveStateCursor records) throws IOException {
+  private List<Frame> buildFrames(RecordCursor records) throws IOException {
     List<Frame> frames = new ArrayList<>();
     long endReadBytes = input.getReadBytes() + OUTPUT_STEP_BYTES;
     long endEntryBytes = records.getEntryBytes() + OUTPUT_STEP_BYTES;
@@ -119,14 +143,20 @@ final class BaseBuilder implements Closeable {
         Optional<Frame> frame = takeFrame(transfer, records);
         frame.ifPresent(frames::add);
         stepBytes += frame.map(taken -> taken.payload().length).orElse(0);
+        if (frame.filter(taken -> taken.set().kind() == FrameSetId.Kind.MANIFEST).isPresent()) {
+          // Until this part is stored, the store drops a second copy of one of its blobs.
+          break;
+        }
       }
     }
     return frames;
   }
 
-  private void encodeEntry(LiveStateCursor records) throws IOException {
-    if (!records.consumeEntry(encoder)) {
-      encoder.finishBase(input.readBaseEnd());
+  private void encodeEntry(RecordCursor records) throws IOException {
+    if (!records.readRecords(this::addRecord)) {
+      sampler.finishLayer(base.baseEpoch());
+      encoder.finishBase(
+          input.readBaseEnd(base.isIncremental() ? sampler.listBoundedSamples() : List.of()));
       encoded = true;
     }
     if (encoder.hasTransfers()) {
@@ -134,7 +164,14 @@ final class BaseBuilder implements Closeable {
     }
   }
 
-  private Optional<Frame> takeFrame(Transfer transfer, LiveStateCursor records) throws IOException {
+  private void addRecord(int streamIndex, byte[] bytes, int offset, int length) throws IOException {
+    encoder.acceptRecord(streamIndex, bytes, offset, length);
+    if (base.isIncremental()) {
+      sampler.acceptRecord(streamIndex, bytes, offset, length);
+    }
+  }
+
+  private Optional<Frame> takeFrame(Transfer transfer, RecordCursor records) throws IOException {
     return switch (transfer) {
       case FrameTransfer ready -> Optional.of(ready.frame());
       case BlobTransfer chunks -> {

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the previous base, which is sorted already, one frame at a time. */
+/** Reads the inputs that are sorted already, one frame at a time. */
 final class BaseCursor implements EntryCursor {
   private final CompactionInput input;
   private final ByteWriter frameEntries = new ByteWriter();
@@ -35,7 +35,7 @@ final class BaseCursor implements EntryCursor {
 
   private byte[] readBlock() throws IOException {
     frameEntries.clear();
-    while (frameEntries.getSize() == 0 && inputIndex < input.getPartCount()) {
+    while (frameEntries.getSize() == 0 && inputIndex < input.getSortedCount()) {
       if (!input.readNextFrame(inputIndex, splitter)) {
         inputIndex++;
       }

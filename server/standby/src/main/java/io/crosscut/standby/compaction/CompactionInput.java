@@ -1,6 +1,7 @@
 package io.crosscut.standby.compaction;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.platform.codec.CorruptDataException;
@@ -8,6 +9,7 @@ import io.crosscut.protocol.frame.CommitIndex;
 import io.crosscut.protocol.frame.DeltaManifest;
 import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.Frames;
+import io.crosscut.protocol.frame.LayerSample;
 import io.crosscut.protocol.frame.RecordBatch;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.frame.StreamChains;
@@ -20,11 +22,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of the previous base and the deltas after it, numbered together from 0. Their hash
- * chains are verified here, because the new base replaces them.
+ * The parts of the last layers of a base and the deltas after it, numbered together from 0. Their
+ * hash chains are verified here, because the new layer replaces them.
  */
 final class CompactionInput {
   private record Location(SequenceId sequence, long epoch) {}
@@ -35,6 +40,13 @@ final class CompactionInput {
   private final StoreReader reader;
   private final SequenceId generation;
   private final long startEpoch;
+
+  /** The layers that are inputs, by the index of their first part. */
+  private final NavigableMap<Long, SequenceId> layersByIndex = new TreeMap<>();
+
+  /** The last part of the base that the deltas follow; null if they follow the empty state. */
+  private final @Nullable Location baseEnd;
+
   private final long partCount;
   private final long inputCount;
   private long readBytes;
@@ -42,13 +54,27 @@ final class CompactionInput {
   private int nextFrameIndex;
   private StreamChains chains = new StreamChains(new long[0]);
 
-  /** {@code durableState} must contain everything up to the epoch of {@code target}. */
-  CompactionInput(SequenceId target, DurableState durableState, StoreReader reader) {
+  /**
+   * Has the layers that end after {@code parentEpoch}, and the deltas up to the epoch of {@code
+   * target}, which {@code durableState} must be able to reproduce.
+   */
+  CompactionInput(
+      SequenceId target, long parentEpoch, DurableState durableState, StoreReader reader) {
     this.reader = reader;
     reader.bypassCache();
     generation = target.getDeltas();
     startEpoch = durableState.findStartEpoch(generation, target.baseEpoch()).orElseThrow();
-    partCount = durableState.getSequence(generation.getBaseAt(startEpoch)).partCount();
+    Location lastPart = null;
+    long nextIndex = 0;
+    for (SequenceId layer : durableState.listChain(generation, startEpoch)) {
+      lastPart = new Location(layer, durableState.getSequence(layer).partCount());
+      if (layer.baseEpoch() > parentEpoch) {
+        layersByIndex.put(nextIndex, layer);
+        nextIndex += lastPart.epoch();
+      }
+    }
+    baseEnd = lastPart;
+    partCount = nextIndex;
     inputCount = partCount + target.baseEpoch() - startEpoch;
   }
 
@@ -56,9 +82,22 @@ final class CompactionInput {
     return inputCount;
   }
 
-  /** Returns the number of inputs that are parts of the previous base. */
+  /** Returns the number of inputs that are parts of layers. */
   long getPartCount() {
     return partCount;
+  }
+
+  /** Returns the number of leading inputs that are in the order of a merge already. */
+  long getSortedCount() {
+    SequenceId first = layersByIndex.get(0L);
+    return first != null && first.isSorted()
+        ? requireNonNullElse(layersByIndex.higherKey(0L), partCount)
+        : 0;
+  }
+
+  /** Returns the samples of the base that the deltas follow; none if it is a single full layer. */
+  List<LayerSample> readSamples() throws IOException {
+    return baseEnd == null ? List.of() : readEnd(baseEnd).samples();
   }
 
   /** Returns the compressed bytes that were read so far, with an overhead for each input. */
@@ -67,25 +106,31 @@ final class CompactionInput {
   }
 
   /** Returns the last delta and its run table, which an input delta or the previous base has. */
-  DeltaManifest.BaseEnd readBaseEnd() throws IOException {
-    Delta lastDelta = readDelta(locateInput(inputCount - 1));
-    long tableEpoch = lastDelta.manifest().findRunTableEpoch();
-    boolean isInDelta = tableEpoch > startEpoch;
-    Location table =
-        isInDelta
-            ? new Location(generation, tableEpoch)
-            : new Location(generation.getBaseAt(startEpoch), partCount);
-    try {
-      return new DeltaManifest.BaseEnd(
-          lastDelta,
-          isInDelta
-              ? reader.readCommitIndex(table.sequence(), table.epoch()).selectRunTable()
-              : partCount == 0
-                  ? CommitIndex.NONE
-                  : reader.readRunTable(table.sequence(), partCount));
-    } catch (IOException e) {
-      throw new UnreadableDeltaException(table.sequence(), table.epoch(), e);
+  DeltaManifest.BaseEnd readBaseEnd(List<LayerSample> samples) throws IOException {
+    if (inputCount == partCount) {
+      DeltaManifest.BaseEnd end = readEnd(requireNonNull(baseEnd));
+      return new DeltaManifest.BaseEnd(end.delta(), end.runTable(), samples);
     }
+    Delta lastDelta = readDelta(locateInput(inputCount - 1));
+    return new DeltaManifest.BaseEnd(
+        lastDelta, readRunTable(lastDelta.manifest().findRunTableEpoch()), samples);
+  }
+
+  private CommitIndex readRunTable(long tableEpoch) throws IOException {
+    if (tableEpoch <= startEpoch) {
+      return baseEnd == null
+          ? CommitIndex.NONE
+          : requireNonNullElse(readEnd(baseEnd).runTable(), CommitIndex.NONE);
+    }
+    try {
+      return reader.readCommitIndex(generation, tableEpoch).selectRunTable();
+    } catch (IOException e) {
+      throw new UnreadableDeltaException(generation, tableEpoch, e);
+    }
+  }
+
+  private DeltaManifest.BaseEnd readEnd(Location lastPart) throws IOException {
+    return requireNonNull(readDelta(lastPart).manifest().baseEnd());
   }
 
   String describeInput(long inputIndex) {
@@ -137,9 +182,12 @@ final class CompactionInput {
   }
 
   private long[] readStartChains(long inputIndex) throws IOException {
-    Delta previous = inputIndex == 0 ? null : readDelta(locateInput(inputIndex - 1));
-    if (previous != null && inputIndex == partCount) {
-      previous = requireNonNull(previous.manifest().baseEnd()).delta();
+    Delta previous;
+    if (inputIndex == partCount) {
+      previous = baseEnd == null ? null : readEnd(baseEnd).delta();
+    } else {
+      previous =
+          layersByIndex.containsKey(inputIndex) ? null : readDelta(locateInput(inputIndex - 1));
     }
     return previous == null ? new long[0] : previous.manifest().chains();
   }
@@ -153,8 +201,10 @@ final class CompactionInput {
   }
 
   private Location locateInput(long inputIndex) {
-    return inputIndex < partCount
-        ? new Location(generation.getBaseAt(startEpoch), inputIndex + 1)
-        : new Location(generation, startEpoch + 1 + inputIndex - partCount);
+    if (inputIndex < partCount) {
+      Map.Entry<Long, SequenceId> layer = requireNonNull(layersByIndex.floorEntry(inputIndex));
+      return new Location(layer.getValue(), inputIndex - layer.getKey() + 1);
+    }
+    return new Location(generation, startEpoch + 1 + inputIndex - partCount);
   }
 }

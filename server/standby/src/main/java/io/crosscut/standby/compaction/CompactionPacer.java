@@ -7,6 +7,9 @@ import io.crosscut.platform.Clock;
  * the next cut depends. Measurements: journal/compaction-pacing.md.
  */
 final class CompactionPacer {
+  /** Reading an input for the selection of a layer counts as its size divided by this. */
+  static final long SELECTION_COST_DIVISOR = 4;
+
   /** Lets a compaction finish in half of the time until the next one. */
   private static final double SPEED_MARGIN = 2;
 
@@ -55,7 +58,7 @@ final class CompactionPacer {
 
     resumeAtNanos +=
         Math.max(0, startedAtNanos - resumeAtNanos)
-            + (long) (1e9 * processedBytes / bytesPerSecond);
+            + (long) (1e9 * processedBytes / bytesPerSecond / (1 + 1.0 / SELECTION_COST_DIVISOR));
     return Math.max(0, resumeAtNanos - clock.getMonotonicNanos());
   }
 

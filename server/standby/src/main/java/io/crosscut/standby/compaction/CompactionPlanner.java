@@ -24,8 +24,14 @@ final class CompactionPlanner {
    * @param base {@code neededBase}, or an intermediate base before it
    * @param input the base from which the job starts
    * @param availableBytes the free space when the job was planned
+   * @param mayMerge whether the job may rewrite layers
    */
-  record Plan(SequenceId base, SequenceId neededBase, SequenceId input, long availableBytes) {}
+  record Plan(
+      SequenceId base,
+      SequenceId neededBase,
+      SequenceId input,
+      long availableBytes,
+      boolean mayMerge) {}
 
   /** The last of {@code count} consecutive jobs of a generation that ran out of space. */
   private record Failure(Plan plan, int count, long atNanos) {}
@@ -42,7 +48,7 @@ final class CompactionPlanner {
 
   /**
    * The last attempt is for the needed base itself, which deletes may have made smaller than any
-   * intermediate one.
+   * intermediate one. The one before it rewrites no layer.
    */
   private static final int MAX_ATTEMPT_COUNT = 5;
 
@@ -110,7 +116,7 @@ final class CompactionPlanner {
           && !hasRunningJob(base.getDeltas())
           && runningPlans.size() < maxJobCount
           && (!hasRunningJobs() || fitsBesideRunningJobs(input, oldestEpoch))) {
-        Plan plan = createPlan(base, input);
+        Plan plan = createPlan(base, input, rules.findNextBoundary(base));
         runningPlans.put(base.getDeltas(), plan);
         plans.add(plan);
       }
@@ -125,7 +131,7 @@ final class CompactionPlanner {
       failures.remove(generation);
       return;
     }
-    int count = countFailures(plan.input(), plan.availableBytes()) + 1;
+    int count = countFailures(generation) + 1;
     failures.put(generation, new Failure(plan, count, clock.getMonotonicNanos()));
     if (count < MAX_ATTEMPT_COUNT) {
       long startEpoch = plan.input().baseEpoch();
@@ -142,37 +148,39 @@ final class CompactionPlanner {
     }
   }
 
-  private Plan createPlan(SequenceId neededBase, SequenceId input) {
-    long availableBytes = budget.getAvailableBytes();
-    int failureCount = countFailures(input, availableBytes);
-    // A held input stays, so the step after an intermediate base needs space for a third copy.
+  private Plan createPlan(SequenceId neededBase, SequenceId input, long boundaryEpoch) {
+    int failureCount = countFailures(input.getDeltas());
+    // A held input stays, so the step after an intermediate merge needs space for a third copy.
     boolean lacksThirdCopy =
         writer.getDurableState().getRetention().listBaseEpochs().contains(input.baseEpoch())
-            && availableBytes < 2 * getBaseBytes(input);
+            && budget.getAvailableBytes() < 2 * getBaseBytes(input);
     boolean isDirect =
         failureCount == MAX_ATTEMPT_COUNT - 1 || (failureCount == 0 && lacksThirdCopy);
+    long epoch = isDirect ? neededBase.baseEpoch() : Math.min(stepEpoch, boundaryEpoch);
     return new Plan(
-        isDirect || stepEpoch >= neededBase.baseEpoch()
-            ? neededBase
-            : neededBase.getBaseAt(stepEpoch),
+        neededBase.getBaseAt(epoch),
         neededBase,
         input,
-        availableBytes);
+        budget.getAvailableBytes(),
+        failureCount != MAX_ATTEMPT_COUNT - 2);
   }
 
-  /** No intermediate base is attempted if a copy of {@code input} would not fit. */
-  private int countFailures(SequenceId input, long availableBytes) {
-    if (getBaseBytes(input) >= availableBytes) {
-      return MAX_ATTEMPT_COUNT - 1;
-    }
-    Failure failure = failures.get(input.getDeltas());
+  private int countFailures(SequenceId generation) {
+    Failure failure = failures.get(generation);
     return failure == null ? 0 : failure.count() % MAX_ATTEMPT_COUNT;
   }
 
   /** Returns the newest epoch for which each source's job fits, or {@code Long.MAX_VALUE}. */
   private long findFittingEpoch(ExpiryRules rules, List<SequenceId> bases, long oldestEpoch) {
+    long availableBytes = budget.getAvailableBytes();
+    // A base that does not fit twice is not merged.
     long spareBytes =
-        budget.getAvailableBytes() - bases.stream().mapToLong(rules::getInputBytes).max().orElse(0);
+        availableBytes
+            - bases.stream()
+                .mapToLong(rules::getInputBytes)
+                .filter(inputBytes -> inputBytes < availableBytes)
+                .max()
+                .orElse(0);
     long maxBytes =
         writer.getDeltaBytesThrough(oldestEpoch)
             + Math.max(spareBytes / SPACE_PER_DELTA_BYTE, getMinStepBytes());
@@ -203,7 +211,7 @@ final class CompactionPlanner {
   }
 
   private long getBaseBytes(SequenceId base) {
-    return writer.getDurableState().getBaseBytes(base);
+    return writer.getDurableState().getChainBytes(base.getDeltas(), base.baseEpoch());
   }
 
   private long getFloorEpoch() {

@@ -1,5 +1,6 @@
 package io.crosscut.standby.compaction;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -86,6 +87,8 @@ public final class Compactor {
         .forEach(index -> idleThreads.add(platform.loop().createWorker("compaction-" + index)));
     pacer = new CompactionPacer(platform.clock(), writer.getDurableState().deltas().byteCount());
     reclaimer = new SpaceReclaimer(platform.loop(), disk, budget, pacer);
+    LayerEvictor evictor = new LayerEvictor(platform, layout, writer, budget, scrubber);
+    readService.setEvictionCondition(evictor::isEvictionRequested);
     platform
         .loop()
         .scheduleRepeatedly(
@@ -99,6 +102,10 @@ public final class Compactor {
                       - durableState.deltas().byteCount()
                       - reclaimer.getCountedBytes(),
                   budget.getDeltasPerSecond());
+              evictor.updateEvictions(
+                  () ->
+                      new ExpiryRules(durableState)
+                          .listBuildableBases().stream().filter(planner::isBlocked).toList());
               startWork();
             });
   }
@@ -171,8 +178,9 @@ public final class Compactor {
     if (deleting || writer.getMetadata().hasPendingTopology() || !budget.hasPolled()) {
       return;
     }
+    budget.removeExpiredInputs();
     DurableState durableState = writer.getDurableState();
-    ExpiryRules rules = new ExpiryRules(durableState, peerBases.getEpochsByGeneration(), lostBases);
+    ExpiryRules rules = new ExpiryRules(durableState, peerBases.createView(), lostBases);
     List<SequenceId> abandonedBases = listAbandonedBases(rules);
     if (!abandonedBases.isEmpty()) {
       deleting = true;
@@ -182,7 +190,7 @@ public final class Compactor {
     List<SequenceId> obsoleteBases = rules.listObsoleteBases();
     Map<SequenceId, Long> expiredDeltas = rules.listExpiredDeltas();
     if ((!obsoleteBases.isEmpty() || !expiredDeltas.isEmpty() || rules.hasUnusedLog())
-        && !readService.isReadingExpiredData()) {
+        && !mustKeepExpiredData()) {
       deleting = true;
       writer.deleteData(obsoleteBases, expiredDeltas, this::finishDeletion);
       return;
@@ -192,9 +200,15 @@ public final class Compactor {
     }
     for (CompactionPlanner.Plan plan :
         planner.planJobs(rules, isShortOfSpace() ? MAX_JOBS_WHEN_SHORT_OF_SPACE : THREAD_COUNT)) {
-      budget.recordBaseInput(plan.base(), durableState.getBaseBytes(plan.input()));
-      new Job(plan, durableState, idleThreads.removeFirst()).runStep();
+
+      new Job(plan, durableState, idleThreads.removeFirst()).runSelectionStep();
     }
+  }
+
+  /** The archiver reads after every floor, so an almost full node cannot wait for its pauses. */
+  private boolean mustKeepExpiredData() {
+    return readService.isReadingExpiredData()
+        && (writer.getRetention().getPolicy().archive() == null || !budget.isAlmostFull());
   }
 
   /** Returns the output of ended jobs whose space the next job may need for another base. */
@@ -211,32 +225,98 @@ public final class Compactor {
     startWork();
   }
 
-  /** Builds one base in steps, each of which waits until the previous one's frames are durable. */
+  /**
+   * Selects one layer, and builds it in steps, each of which waits until its frames are durable.
+   */
   private final class Job {
+    private record SelectionResult(
+        LayerSelector.@Nullable Selection selection,
+        long readBytes,
+        @Nullable IOException failure) {}
+
     private record StepResult(List<Frame> frames, @Nullable IOException failure) {}
 
     private final CompactionPlanner.Plan plan;
-    private final SequenceId base;
+    private final List<SequenceId> inputChain;
     private final Worker thread;
-    private final BaseBuilder builder;
+    private final StoreReader reader = new StoreReader(platform.disk(), layout);
+    private final LayerSelector selector;
+    private SequenceId base;
+    private @Nullable BaseBuilder builder;
 
     Job(CompactionPlanner.Plan plan, DurableState durableState, Worker thread) {
       this.plan = plan;
-      base = plan.base();
       this.thread = thread;
+      base = plan.base();
+      inputChain = durableState.listChain(base.getDeltas(), plan.input().baseEpoch());
+      selector =
+          new LayerSelector(
+              base,
+              durableState,
+              new LayerSelector.Space(
+                  budget.prefersSpaceToWrites(), plan.mayMerge() ? plan.availableBytes() : 0),
+              reader);
+    }
+
+    void runSelectionStep() {
+      long startedAtNanos = platform.clock().getMonotonicNanos();
+      thread.submit(
+          this::readInput,
+          result -> {
+            if (result.failure() != null) {
+              handleFailure(result.failure());
+            } else if (result.selection() == null) {
+              scheduleStep(
+                  result.readBytes() / CompactionPacer.SELECTION_COST_DIVISOR,
+                  startedAtNanos,
+                  this::runSelectionStep);
+            } else {
+              startLayer(result.selection());
+            }
+          });
+    }
+
+    private SelectionResult readInput() {
+      long startBytes = selector.getReadBytes();
+      try {
+        return new SelectionResult(selector.runStep(), selector.getReadBytes() - startBytes, null);
+      } catch (IOException e) {
+        return new SelectionResult(null, 0, e);
+      }
+    }
+
+    private void startLayer(LayerSelector.Selection selection) {
+      if (!hasSameInput()) {
+        endJob(0, /* outOfSpace= */ false);
+        return;
+      }
+      base = selection.layer();
+      budget.recordBaseInput(base, plan.input().baseEpoch());
       builder =
           new BaseBuilder(
               base,
-              durableState,
-              new StoreReader(platform.disk(), layout),
+              selection.lowerSamples(),
+              writer.getDurableState(),
+              reader,
               new MutationSorter(
                   disk,
                   layout.getScratchDirectory().resolve(base.toString()),
                   MutationSorter.DEFAULT_RUN_BYTES,
                   budget::addScratchBytes));
+      runStep();
     }
 
-    void runStep() {
+    /** A layer from a peer can have replaced the input. */
+    private boolean hasSameInput() {
+      DurableState durableState = writer.getDurableState();
+      long inputEpoch = plan.input().baseEpoch();
+      return durableState
+              .findStartEpoch(base.getDeltas(), base.baseEpoch())
+              .equals(Optional.of(inputEpoch))
+          && durableState.listChain(base.getDeltas(), inputEpoch).equals(inputChain);
+    }
+
+    private void runStep() {
       long startedAtNanos = platform.clock().getMonotonicNanos();
       thread.submit(
           this::buildFrames,
@@ -246,10 +326,10 @@ public final class Compactor {
                 result.frames().stream().mapToLong(frame -> frame.payload().length).sum();
             if (failure != null && !ReserveDisk.isOutOfSpace(failure)) {
               handleFailure(failure);
-            } else if (failure != null || budget.wouldExceedConfiguredLimit(byteCount)) {
+            } else if (failure != null || budget.lacksSpaceFor(base, byteCount)) {
               endJob(0, /* outOfSpace= */ true);
-            } else if (result.frames().isEmpty() && !builder.isFinished()) {
-              scheduleStep(startedAtNanos);
+            } else if (result.frames().isEmpty() && !getBuilder().isFinished()) {
+              scheduleStep(getBuilder().getStepBytes(), startedAtNanos, this::runStep);
             } else {
               long previousBytes = writer.getDurableState().getBaseBytes(base);
               writer.storeFrames(
@@ -260,15 +340,15 @@ public final class Compactor {
           });
     }
 
+    private BaseBuilder getBuilder() {
+      return requireNonNull(builder);
+    }
+
     private void handleFailure(IOException failure) {
       if (failure instanceof UnreadableDeltaException unreadable) {
         scrubber.prioritizeCheck(unreadable.getSequence(), unreadable.getEpoch());
       }
-      // A base from a peer can have replaced the input.
-      if (writer
-          .getDurableState()
-          .findStartEpoch(base.getDeltas(), base.baseEpoch())
-          .equals(Optional.of(plan.input().baseEpoch()))) {
+      if (hasSameInput()) {
         LOGGER.error(
             "cannot compact source {} up to epoch {}: {}",
             base.source(),
@@ -281,28 +361,28 @@ public final class Compactor {
     /** The writer drops frames for which the file system has no space. */
     private void finishStep(long startedAtNanos, long expectedBytes) {
       DurableState durableState = writer.getDurableState();
-      if (builder.isFinished()
+      if (getBuilder().isFinished()
           || (durableState.getBaseBytes(base) < expectedBytes && budget.isAlmostFull())) {
         endJob(0, /* outOfSpace= */ !durableState.getSequence(base).isCompleteBase());
       } else {
-        scheduleStep(startedAtNanos);
+        scheduleStep(getBuilder().getStepBytes(), startedAtNanos, this::runStep);
       }
     }
 
-    private void scheduleStep(long previousStartNanos) {
+    private void scheduleStep(long previousBytes, long previousStartNanos, Runnable step) {
       platform
           .loop()
           .schedule(
               budget.isAlmostFull()
                   ? 0
-                  : pacer.reserveDelayNanos(builder.getStepBytes(), previousStartNanos),
-              this::runStep);
+                  : pacer.reserveDelayNanos(previousBytes, previousStartNanos),
+              step);
     }
 
     /** A failure loses only temporary files, so it need not stop the node. */
     private StepResult buildFrames() {
       try {
-        return new StepResult(builder.runStep(), null);
+        return new StepResult(getBuilder().runStep(), null);
       } catch (IOException e) {
         return new StepResult(List.of(), e);
       }
@@ -311,7 +391,10 @@ public final class Compactor {
     private void endJob(long delayNanos, boolean outOfSpace) {
       thread.submit(
           () -> {
-            builder.close();
+            reader.close();
+            if (builder != null) {
+              builder.close();
+            }
             return true;
           },
           _ ->

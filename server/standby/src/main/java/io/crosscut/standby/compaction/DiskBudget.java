@@ -2,7 +2,9 @@ package io.crosscut.standby.compaction;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
+import io.crosscut.platform.Clock;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
@@ -54,9 +56,15 @@ public final class DiskBudget {
   /** The reserve includes the limit divided by this, for the deltas of one compaction step. */
   private static final long STEP_RESERVE_DIVISOR = 32;
 
+  /** An incremental layer leaves the limit divided by this. */
+  private static final long MIN_FREE_DIVISOR = 16;
+
   /** Compaction is not paced within the limit divided by this from a full disk. */
   private static final long UNPACED_DIVISOR = 12;
 
+  private static final long SHORTAGE_MEMORY_NANOS = MINUTES.toNanos(60);
+
+  private final Clock clock;
   private final StoreWriter writer;
 
   private final AtomicLong scratchBytes = new AtomicLong();
@@ -71,6 +79,7 @@ public final class DiskBudget {
   private boolean compacting;
   private BooleanSupplier isCompactionBlocked = () -> false;
   private long blockedPollCount;
+  private long shortageEndNanos;
 
   /** The durable topology from before the poll that set {@code limitBytes}. */
   private GroupView polledView;
@@ -78,6 +87,8 @@ public final class DiskBudget {
   public DiskBudget(
       Platform platform, StandbyConfig self, Duration epochInterval, StoreWriter writer) {
     epochIntervalNanos = epochInterval.toNanos();
+    clock = platform.clock();
+    shortageEndNanos = clock.getMonotonicNanos();
     this.writer = writer;
     polledView = writer.getDurableState().view();
     configuredLimitBytes = getConfiguredLimitBytes(self);
@@ -143,9 +154,14 @@ public final class DiskBudget {
     return Math.clamp(byteCount, 0, maxBytes);
   }
 
+  /** Returns what the node can add before it is almost full; negative once it is. */
+  public long getSpareBytes() {
+    return limitBytes - reservedBytes - limitBytes / UNPACED_DIVISOR - estimateNeededBytes();
+  }
+
   /** Returns whether compaction must run at full speed. */
   boolean isAlmostFull() {
-    return estimateNeededBytes() > limitBytes - reservedBytes - limitBytes / UNPACED_DIVISOR;
+    return getSpareBytes() < 0;
   }
 
   /**
@@ -160,6 +176,10 @@ public final class DiskBudget {
       // New snapshots replace the stored generations, which therefore need no compaction.
       return minBytes;
     }
+    if (durableState.getRetention().getPolicy().archive() != null) {
+      // LayerEvictor leaves larger bases to the archive.
+      return minBytes;
+    }
     List<SequenceId> transientBases = new ExpiryRules(durableState).listTransientBases();
     Map<SequenceId, Long> newestBytesByGeneration = new HashMap<>();
     long totalBytes = 0;
@@ -168,7 +188,11 @@ public final class DiskBudget {
             .filter(stored -> !transientBases.contains(stored))
             .sorted(Comparator.comparingLong(SequenceId::baseEpoch))
             .toList()) {
-      newestBytesByGeneration.put(base.getDeltas(), durableState.getBaseBytes(base));
+      newestBytesByGeneration.put(
+          base.getDeltas(),
+          Math.max(
+              durableState.getBaseBytes(base),
+              durableState.getChainBytes(base.getDeltas(), base.baseEpoch())));
       totalBytes += durableState.getBaseBytes(base);
     }
     long liveBytes = newestBytesByGeneration.values().stream().reduce(0L, Long::sum);
@@ -178,6 +202,9 @@ public final class DiskBudget {
         (limitBytes - minBytes - (totalBytes - liveBytes)) / 2 - (liveBytes - largestBytes);
     if (totalBytes + largestBytes + 2 * stepBytes < limitBytes) {
       nextBaseBytes = Math.max(nextBaseBytes, largestBytes + stepBytes);
+    } else if (totalBytes + nextBaseBytes + stepBytes >= limitBytes) {
+      // The bases alone would fill the node. They can still get further layers.
+      return minBytes;
     }
     return nextBaseBytes <= minBytes || wouldStayFull(limitBytes - nextBaseBytes, totalBytes)
         ? minBytes
@@ -207,9 +234,15 @@ public final class DiskBudget {
     isCompactionBlocked = condition;
   }
 
-  /** Notes that compaction builds {@code base} from deltas and a base of {@code inputBytes}. */
-  void recordBaseInput(SequenceId base, long inputBytes) {
-    inputBytesByBase.put(base, inputBytes);
+  /** Notes that compaction builds {@code layer} from the base at {@code inputEpoch} and deltas. */
+  void recordBaseInput(SequenceId layer, long inputEpoch) {
+    DurableState durableState = writer.getDurableState();
+    inputBytesByBase.put(
+        layer,
+        durableState.listChain(layer.getDeltas(), inputEpoch).stream()
+            .filter(input -> input.baseEpoch() >= layer.firstEpoch())
+            .mapToLong(durableState::getBaseBytes)
+            .sum());
   }
 
   /** Repeats {@link #recordBaseInput} for the bases whose input a restart finds still stored. */
@@ -219,7 +252,7 @@ public final class DiskBudget {
       Long inputEpoch = durableState.listStartEpochs(generation).lower(base.baseEpoch());
       if (inputEpoch != null
           && durableState.getSequence(generation).findChainEnd(inputEpoch) >= base.baseEpoch()) {
-        recordBaseInput(base, durableState.getBaseBytes(generation.getBaseAt(inputEpoch)));
+        recordBaseInput(base, inputEpoch);
       }
     }
   }
@@ -227,6 +260,17 @@ public final class DiskBudget {
   /** Notes that compaction has deleted all that the new bases replace. */
   void clearBaseInputs() {
     inputBytesByBase.clear();
+  }
+
+  /** Notes that no deletion is running, so that the log lacks the deltas that have expired. */
+  void removeExpiredInputs() {
+    DurableState durableState = writer.getDurableState();
+    inputBytesByBase
+        .keySet()
+        .removeIf(
+            base ->
+                durableState.getSequence(base.getDeltas()).expiredThrough() >= base.baseEpoch()
+                    && writer.getDeltaBytesThrough(base.baseEpoch()) == 0);
   }
 
   /** Returns the bytes that the new bases have gained from deltas which are still in the log. */
@@ -353,9 +397,27 @@ public final class DiskBudget {
         && rules.listExpiredDeltas().isEmpty();
   }
 
+  /**
+   * Returns whether to merge layers for little garbage. That outlasts a shortage, because the
+   * garbage would otherwise cause the next one.
+   */
+  boolean prefersSpaceToWrites() {
+    return isShortOfSpace() || clock.getMonotonicNanos() - shortageEndNanos < 0;
+  }
+
   /** Returns whether over half of the limit is needed. */
-  boolean isShortOfSpace() {
+  public boolean isShortOfSpace() {
     return estimateNeededBytes() > limitBytes / 2;
+  }
+
+  /**
+   * Returns whether {@code addedBytes} of {@code layer} would take the last free space. Only a full
+   * layer may, because an incremental one frees nothing until a whole segment of the log expires.
+   */
+  boolean lacksSpaceFor(SequenceId layer, long addedBytes) {
+    return wouldExceedConfiguredLimit(addedBytes)
+        || (layer.isIncremental()
+            && getAvailableBytes() - addedBytes < limitBytes / MIN_FREE_DIVISOR);
   }
 
   /** Ignores the file system, whose polled free space is inexact while data is written. */
@@ -431,6 +493,9 @@ public final class DiskBudget {
           limitBytes);
     }
     wasFull = isFull();
+    if (isShortOfSpace()) {
+      shortageEndNanos = clock.getMonotonicNanos() + SHORTAGE_MEMORY_NANOS;
+    }
     blockedPollCount = isBlockedByUnsavedData() ? blockedPollCount + 1 : 0;
   }
 

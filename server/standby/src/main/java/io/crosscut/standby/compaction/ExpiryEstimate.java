@@ -29,10 +29,14 @@ public record ExpiryEstimate(long expiredBytes, long rewrittenBytes) {
     Set<SequenceId> retainedGenerations = new HashSet<>();
     for (Map.Entry<SequenceId, StoreSnapshot> base : durableState.bases().entrySet()) {
       SequenceId generation = base.getKey().getDeltas();
-      long baseEpoch = base.getKey().baseEpoch();
+
       if (durableState.view().getShare(generation).lastStoredEpoch() < floorEpoch) {
         expiredBytes +=
-            durableState.getRetention().heldEpochs().contains(baseEpoch)
+            durableState
+                    .layers()
+                    .getChains(generation)
+                    .listLayers(durableState.getRetention().heldEpochs())
+                    .contains(base.getKey())
                 ? 0
                 : base.getValue().byteCount();
       } else {
@@ -41,13 +45,12 @@ public record ExpiryEstimate(long expiredBytes, long rewrittenBytes) {
     }
     long rewrittenBytes =
         retainedGenerations.stream()
-            .flatMap(
+            .mapToLong(
                 generation ->
                     durableState
                         .findStartEpoch(generation, floorEpoch)
-                        .map(generation::getBaseAt)
-                        .stream())
-            .mapToLong(durableState::getBaseBytes)
+                        .map(start -> durableState.getChainBytes(generation, start))
+                        .orElse(0L))
             .sum();
     return new ExpiryEstimate(expiredBytes, rewrittenBytes);
   }

@@ -10,6 +10,7 @@ import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
 import io.crosscut.standby.store.SequenceSnapshot;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,21 +25,18 @@ public final class ExpiryRules {
   private final DurableState durableState;
   private final long floorEpoch;
   private final NavigableSet<Long> baseEpochs;
-  private final Map<SequenceId, Long> peerBaseEpochs;
+  private final PeerView peers;
+  private final Map<SequenceId, NeededLayers> neededLayers = new HashMap<>();
   private final Set<SequenceId> lostBases;
 
   public ExpiryRules(DurableState durableState) {
-    this(durableState, Map.of(), Set.of());
+    this(durableState, PeerView.NONE, Set.of());
   }
 
-  /**
-   * See {@link PeerBases} for {@code peerBaseEpochs}. No data is retained for {@code lostBases},
-   * which no node can build.
-   */
-  public ExpiryRules(
-      DurableState durableState, Map<SequenceId, Long> peerBaseEpochs, Set<SequenceId> lostBases) {
+  /** No data is retained for {@code lostBases}, which no node can build. */
+  public ExpiryRules(DurableState durableState, PeerView peers, Set<SequenceId> lostBases) {
     this.lostBases = lostBases;
-    this.peerBaseEpochs = peerBaseEpochs;
+    this.peers = peers;
     this.durableState = durableState;
     floorEpoch = durableState.getRetention().floorEpoch();
     baseEpochs = durableState.getRetention().listBaseEpochs();
@@ -48,10 +46,7 @@ public final class ExpiryRules {
   public long findLastNeededEpoch(SequenceId sequence) {
     SequenceId generation = sequence.getDeltas();
     if (sequence.isBase()) {
-      return isObsolete(sequence)
-              || durableState.findStartEpoch(generation, sequence.baseEpoch()).isPresent()
-          ? 0
-          : Long.MAX_VALUE;
+      return isObsolete(sequence) || isBuiltLocally(sequence) ? 0 : Long.MAX_VALUE;
     }
     if (findExpiredEpoch(generation) == Long.MAX_VALUE) {
       return 0;
@@ -77,7 +72,9 @@ public final class ExpiryRules {
             Comparator.comparing(
                 this::findInputBase,
                 Comparator.comparingLong(SequenceId::baseEpoch)
-                    .thenComparingLong(input -> -durableState.getBaseBytes(input))))
+                    .thenComparingLong(
+                        input ->
+                            -durableState.getChainBytes(input.getDeltas(), input.baseEpoch()))))
         .toList();
   }
 
@@ -85,8 +82,22 @@ public final class ExpiryRules {
   List<SequenceId> listUnfinishedBases() {
     return durableState.bases().keySet().stream()
         .filter(base -> !durableState.getSequence(base).isCompleteBase())
-        .filter(base -> durableState.findStartEpoch(base.getDeltas(), base.baseEpoch()).isPresent())
+        .filter(this::isBuiltLocally)
         .toList();
+  }
+
+  private boolean isBuiltLocally(SequenceId layer) {
+    return durableState.findStartEpoch(layer.getDeltas(), layer.baseEpoch()).isPresent()
+        && !getNeededLayers(layer.getDeltas()).isRequested(layer);
+  }
+
+  /**
+   * Returns the epoch of the next layer on the way to the buildable {@code base}. A node that has
+   * missed a floor thus builds the layer that its peers have built for it.
+   */
+  long findNextBoundary(SequenceId base) {
+    return getNeededLayers(base.getDeltas())
+        .findNextBoundary(findInputBase(base).baseEpoch(), base.baseEpoch());
   }
 
   /** Returns the base, possibly the empty state, from which the buildable {@code base} starts. */
@@ -97,7 +108,7 @@ public final class ExpiryRules {
 
   /** Returns the size of the base from which the buildable {@code base} starts. */
   long getInputBytes(SequenceId base) {
-    return durableState.getBaseBytes(findInputBase(base));
+    return durableState.getChainBytes(base.getDeltas(), findInputBase(base).baseEpoch());
   }
 
   /** Returns the bases that compaction is building or has replaced. */
@@ -138,15 +149,40 @@ public final class ExpiryRules {
                         && content.inventory().partialSets().isEmpty());
   }
 
-  private boolean isObsolete(SequenceId base) {
-    SequenceId generation = base.getDeltas();
-    if (isSupersededFetch(base)) {
+  private boolean isObsolete(SequenceId layer) {
+    SequenceId generation = layer.getDeltas();
+    NeededLayers needed = getNeededLayers(generation);
+    if (isSupersededUnsaved(generation) && !durableState.getSequence(layer).isCompleteBase()) {
       return true;
     }
-    boolean abandonedSeed =
-        isSupersededUnsaved(generation) && !durableState.getSequence(base).isCompleteBase();
-    boolean needed = needsBase(generation, base.baseEpoch());
-    return abandonedSeed || (!needed && base.baseEpoch() < findExpiredEpoch(generation));
+    if (needed.isUsed(layer) || needed.isRequested(layer) || needed.mayBeMissed(layer)) {
+      return false;
+    }
+    return needed.hasBaseAt(layer.baseEpoch())
+        || isSupersededFetch(layer)
+        || !isRetained(generation, layer.baseEpoch(), findExpiredEpoch(generation));
+  }
+
+  private boolean isRetained(SequenceId generation, long epoch, long expiredEpoch) {
+    return needsBase(generation, epoch) || epoch >= expiredEpoch;
+  }
+
+  private NeededLayers getNeededLayers(SequenceId generation) {
+    return neededLayers.computeIfAbsent(generation, this::selectLayers);
+  }
+
+  private NeededLayers selectLayers(SequenceId generation) {
+    long expiredEpoch = findExpiredEpoch(generation);
+    return new NeededLayers(
+        durableState,
+        generation,
+        peers,
+        durableState.listBaseEpochs(generation).stream()
+            .filter(epoch -> isRetained(generation, epoch, expiredEpoch))
+            .toList(),
+        listMissingBaseEpochs(generation).stream()
+            .filter(epoch -> durableState.findStartEpoch(generation, epoch).isEmpty())
+            .toList());
   }
 
   /**
@@ -156,7 +192,7 @@ public final class ExpiryRules {
   private boolean isSupersededFetch(SequenceId base) {
     SequenceId generation = base.getDeltas();
     long epoch = base.baseEpoch();
-    long peerBaseEpoch = peerBaseEpochs.getOrDefault(generation, 0L);
+    long peerBaseEpoch = peers.getBaseEpoch(generation);
     return epoch < floorEpoch
         && !needsBase(generation, epoch)
         && !durableState.getSequence(base).isCompleteBase()
@@ -201,7 +237,7 @@ public final class ExpiryRules {
     if (limit == floorEpoch && isLost(generation, floorEpoch)) {
       return floorEpoch;
     }
-    long peerBaseEpoch = peerBaseEpochs.getOrDefault(generation, 0L);
+    long peerBaseEpoch = peers.getBaseEpoch(generation);
     return Math.max(
         requireNonNullElse(durableState.listBaseEpochs(generation).floor(limit), 0L),
         peerBaseEpoch <= limit && durableState.findStartEpoch(generation, peerBaseEpoch).isEmpty()

@@ -6,34 +6,35 @@ import io.crosscut.platform.codec.ByteWriter;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the newest mutations into the records of a base: no deletes and no trimmed entries. */
-final class LiveStateCursor {
+/** Turns the newest mutations into the records of a sorted layer, without trimmed entries. */
+final class LiveStateCursor implements RecordCursor {
   private final EntryCursor entries;
+  private final boolean keepsDeletes;
   private @Nullable SortEntry next;
   private long inputIndex;
   private long entryBytes;
   private int trimmedStreamIndex = -1;
   private long startOffset;
 
-  LiveStateCursor(EntryCursor entries) throws IOException {
+  /** {@code keepsDeletes} is for a layer whose keys may also be in the layers below it. */
+  LiveStateCursor(EntryCursor entries, boolean keepsDeletes) throws IOException {
+    this.keepsDeletes = keepsDeletes;
     this.entries = entries;
     next = entries.readEntry();
   }
 
-  /** Returns the input that the last record came from. */
-  long getInputIndex() {
+  @Override
+  public long getInputIndex() {
     return inputIndex;
   }
 
-  /** Returns the size of the entries that were consumed so far. */
-  long getEntryBytes() {
+  @Override
+  public long getEntryBytes() {
     return entryBytes;
   }
 
-  /**
-   * Consumes the next entry, and passes it to {@code sink} if it is live. Returns false at the end.
-   */
-  boolean consumeEntry(RecordSink sink) throws IOException {
+  @Override
+  public boolean readRecords(RecordSink sink) throws IOException {
     SortEntry entry = next;
     if (entry == null) {
       return false;
@@ -55,6 +56,10 @@ final class LiveStateCursor {
       inputIndex = entry.getInputIndex();
       sink.acceptRecord(
           streamIndex, entry.bytes(), entry.mutationStart(), entry.getMutationLength());
+    } else if (keepsDeletes && entry.getKind() == SortEntry.KEY) {
+      ByteWriter record = new ByteWriter();
+      new MutationWriter(record).delete(entry.getKey());
+      sink.acceptRecord(streamIndex, record.getArray(), 0, record.getSize());
     }
     return true;
   }

@@ -11,6 +11,7 @@ import io.crosscut.standby.store.DurableState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Finds the bases that a full node can fetch for the generations whose floor it cannot reproduce.
@@ -27,9 +28,19 @@ public final class PeerBases {
 
   private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  private final DiskBudget budget;
+  private final Supplier<Map<SequenceId, Map<SequenceId, Long>>> peerLayers;
   private Map<SequenceId, Long> epochsByGeneration = Map.of();
 
-  public PeerBases(EventLoop loop, StoreWriter writer, DiskBudget budget, StartReader peers) {
+  /** {@code peerLayers} returns {@link PeerLayers#listLayers}. */
+  public PeerBases(
+      EventLoop loop,
+      StoreWriter writer,
+      DiskBudget budget,
+      StartReader peers,
+      Supplier<Map<SequenceId, Map<SequenceId, Long>>> peerLayers) {
+    this.budget = budget;
+    this.peerLayers = peerLayers;
     loop.scheduleRepeatedly(
         INTERVAL_NANOS,
         () ->
@@ -37,9 +48,10 @@ public final class PeerBases {
                 budget.isFull() ? queryPeers(writer.getDurableState(), peers) : Map.of());
   }
 
-  /** Returns the epoch of each such base, from queries of the last second. */
-  Map<SequenceId, Long> getEpochsByGeneration() {
-    return epochsByGeneration;
+  /** Returns a view with the epoch of each such base, from queries of the last second. */
+  PeerView createView() {
+    return new PeerView(
+        epochsByGeneration, peerLayers.get(), budget.getSpareBytes(), budget.isShortOfSpace());
   }
 
   /** Returns a map that the answers fill. */
@@ -58,7 +70,7 @@ public final class PeerBases {
         peers.readStarts(
             new ReadStart(generation, floorEpoch),
             start -> {
-              if (start.found() && start.partCount() > 0) {
+              if (start.found() && !start.layers().isEmpty()) {
                 epochs.merge(generation, Math.min(start.epoch(), floorEpoch), Math::max);
               }
             });

@@ -96,6 +96,11 @@ record SortEntry(byte[] bytes, int offset, int mutationStart, int end) {
     return bytes[offset + KEY_OFFSET - 1];
   }
 
+  /** Returns the key of a {@link #KEY}. */
+  ByteBuffer getKey() {
+    return ByteBuffer.wrap(bytes, offset + KEY_OFFSET, mutationStart - offset - KEY_OFFSET);
+  }
+
   /** Returns the offset of an {@link #APPEND}, or the start offset of a {@link #TRIM}. */
   long getSequenceOffset() {
     return readLong(offset + KEY_OFFSET);

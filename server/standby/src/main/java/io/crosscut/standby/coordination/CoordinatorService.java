@@ -6,6 +6,7 @@ import io.crosscut.platform.Clock;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
+import io.crosscut.protocol.message.AuditProtocol.ShareAuditEntries;
 import io.crosscut.protocol.message.ClockReading;
 import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.message.EpochProtocol.StandbyBeacon;
@@ -26,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,8 @@ public final class CoordinatorService {
   private final SubscriptionRelay relay = new SubscriptionRelay();
   private final RecentReports<CoordinatorReport> reports;
   private final Supplier<List<LossAlert>> standbyAlerts;
+  private final BiConsumer<ShareAuditEntries, Connection> auditListener;
+  private final OverloadDetector overload;
   private long beaconCount;
 
   public CoordinatorService(
@@ -59,7 +63,9 @@ public final class CoordinatorService {
       GroupService groups,
       BackupIdFile backupIdFile,
       LongSupplier highestKnownEpoch,
-      Supplier<List<LossAlert>> standbyAlerts) {
+      Supplier<List<LossAlert>> standbyAlerts,
+      BiConsumer<ShareAuditEntries, Connection> auditListener) {
+    this.auditListener = auditListener;
     this.highestKnownEpoch = highestKnownEpoch;
     this.backupIdFile = backupIdFile;
     this.groups = groups;
@@ -68,6 +74,7 @@ public final class CoordinatorService {
     this.nodeName = nodeName;
     this.writer = writer;
     this.gate = gate;
+    overload = new OverloadDetector(BEACON_INTERVAL_NANOS, clock.getMonotonicNanos());
     reports = new RecentReports<>(clock);
     platform.loop().scheduleRepeatedly(BEACON_INTERVAL_NANOS, this::sendBeacons);
   }
@@ -91,6 +98,7 @@ public final class CoordinatorService {
    * continue after the highest epoch of the beacons.
    */
   private void sendBeacons() {
+    overload.recordRun(clock.getMonotonicNanos());
     Topology topology = writer.getView().getTopology();
     long highestEpoch = Math.max(highestKnownEpoch.getAsLong(), groups.getHighestEpoch());
     StandbyBeacon beacon =
@@ -101,7 +109,8 @@ public final class CoordinatorService {
             topology.epoch(),
             groups.listIncompleteGroups(topology),
             backupIdFile.getBackupId(),
-            ++beaconCount % DECISION_BEACON_INTERVAL == 0 ? findNewDecisions() : null);
+            ++beaconCount % DECISION_BEACON_INTERVAL == 0 ? findNewDecisions() : null,
+            overload.isOverloaded() ? writer.getDurableState().getWatermark().epoch() + 1 : 0);
     for (CoordinatorSession session : sessions) {
       if (session.isFenced()) {
         session.connection.close();
@@ -144,6 +153,7 @@ public final class CoordinatorService {
         case CoordinatorReport report -> reports.addReport(coordinator.name(), report);
         case TopologyUpdate(Topology topology) when !isFenced() ->
             writer.getMetadata().adoptTopology(topology);
+        case ShareAuditEntries shared -> auditListener.accept(shared, connection);
         case RequestTopology() -> topologySent = false;
         default -> connection.close();
       }

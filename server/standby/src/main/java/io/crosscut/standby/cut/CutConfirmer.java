@@ -55,7 +55,7 @@ public final class CutConfirmer {
       return IntervalSet.EMPTY;
     }
     long firstEpoch = Math.max(watermark.epoch() + 1, durableState.view().getFirstOpenEpoch());
-    return IntervalSet.ofRange(firstEpoch, Topology.MAX_EPOCH);
+    return IntervalSet.ofRange(firstEpoch, Topology.MAX_EPOCH).subtract(topology.getSkippedCuts());
   }
 
   /** Keeps the manifests of new deltas, so that saving a cut normally reads nothing. */
@@ -179,6 +179,11 @@ public final class CutConfirmer {
         } catch (IOException damaged) {
           return Optional.empty();
         }
+      }
+      // A topology can skip closed markers of epochs before its own.
+      if (manifest.markerEntry().findings() != null
+          && manifest.context().topologyEpoch() > view.getTopology().epoch()) {
+        return Optional.empty();
       }
       hash = Hashes.extendChain(hash, manifest.getChain());
       markers.add(manifest.markerEntry());

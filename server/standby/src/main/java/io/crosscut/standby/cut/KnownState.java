@@ -2,6 +2,7 @@ package io.crosscut.standby.cut;
 
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.GroupProtocol.Confirmation;
 import io.crosscut.protocol.message.GroupProtocol.GroupProgress;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
@@ -106,6 +107,7 @@ record KnownState(
   /** Returns the state that follows {@code previous} with the watermark {@code saved}. */
   NodeState createNodeState(NodeState previous, Watermark saved) {
     Map<String, Long> peerWatermarks = new TreeMap<>(previous.peerWatermarks());
+    Map<String, Long> extraIntervalCounts = new TreeMap<>(previous.peerExtraIntervalCounts());
     if (saved.timeline() != previous.watermark().timeline()) {
       // A promotion can lower a peer's watermark to finalEpoch, so only a watermark below
       // finalEpoch indicates an old disk.
@@ -115,10 +117,16 @@ record KnownState(
     peers.forEach(
         (name, peer) -> {
           if (peer.watermark().timeline() == saved.timeline()) {
-            peerWatermarks.merge(name, peer.watermark().epoch(), Math::max);
+            long epoch = peerWatermarks.merge(name, peer.watermark().epoch(), Math::max);
+            EpochRecord evidence = peer.watermark().ageEvidence();
+            if (evidence != null && epoch == peer.watermark().epoch()) {
+              extraIntervalCounts.put(name, evidence.extraIntervalCount());
+            }
           }
         });
+    extraIntervalCounts.values().removeIf(count -> count == 0);
     boolean recoveredAfterFence = recoveredTimeline > saved.timeline() && saved.epoch() > 0;
-    return new NodeState(timeline, saved, needsBothPeers, peerWatermarks, recoveredAfterFence);
+    return new NodeState(
+        timeline, saved, needsBothPeers, peerWatermarks, recoveredAfterFence, extraIntervalCounts);
   }
 }

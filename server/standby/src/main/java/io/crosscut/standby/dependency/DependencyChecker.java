@@ -45,6 +45,12 @@ public final class DependencyChecker {
   private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(10);
   private static final long MAX_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+  /** Ignores the MAC, which differs between the connections that have seen one log state. */
+  private static final Comparator<Proof> STATE_ORDER =
+      Comparator.comparingLong(Proof::position)
+          .thenComparingLong(Proof::fingerprint)
+          .thenComparingLong(Proof::epoch);
+
   private static final class CutCheck {
     /** Null until the dependencies are read. */
     @Nullable List<DependencyQuery> queries;
@@ -62,7 +68,7 @@ public final class DependencyChecker {
 
     boolean isUntracked() {
       return !isComplete
-          || requireNonNull(queries).stream().anyMatch(DependencyQuery::hasUnknownVerdict);
+          || requireNonNull(queries).stream().anyMatch(DependencyQuery::hasUncheckedProof);
     }
   }
 
@@ -169,8 +175,9 @@ public final class DependencyChecker {
     if (check == null || check.isRetryScheduled) {
       return;
     }
-    continueCheck(epoch, check);
+    // First, because a node without the cut answers at once, which calls this method again.
     check.isRetryScheduled = true;
+    continueCheck(epoch, check);
     loop.schedule(
         check.retryDelayNanos,
         () -> {
@@ -223,8 +230,8 @@ public final class DependencyChecker {
       if (dependenciesBySource.containsKey(source.getName())) {
         dependenciesBySource.get(source.getName()).stream()
             .map(Dependency::proof)
-            .distinct()
-            .sorted(Comparator.comparingLong(Proof::position))
+            .collect(Collectors.toCollection(() -> new TreeSet<>(STATE_ORDER)))
+            .stream()
             .gather(Gatherers.windowFixed(MAX_QUERY_PROOF_COUNT))
             .forEach(
                 proofs -> queries.add(new DependencyQuery(source, epoch, proofs, view.getGroup())));

@@ -19,7 +19,7 @@ final class DependencyQuery {
 
   private final int requiredAnswerCount;
   private final Map<String, Long> chainsByAcceptingNode = new HashMap<>();
-  private boolean hasUnknownVerdict;
+  private boolean hasUncheckedProof;
 
   /**
    * One node can store a history that is never saved, so two nodes of another group must agree. In
@@ -28,7 +28,7 @@ final class DependencyQuery {
   DependencyQuery(SourceHistory source, long cutEpoch, List<Proof> proofs, int ownGroup) {
 
     this.source = source;
-    request = new CheckProofs(source.getSequenceAt(cutEpoch), cutEpoch, proofs, true);
+    request = new CheckProofs(source.getSequenceAt(cutEpoch), cutEpoch, proofs, List.of(), true);
     requiredAnswerCount = getGroup() == ownGroup ? 1 : ClusterConfig.QUORUM;
   }
 
@@ -42,17 +42,22 @@ final class DependencyQuery {
   }
 
   void recordAnswer(String node, Verdicts answer) {
-    if (answer.verdicts().size() == request.proofs().size()
-        && MissingDependencies.listAbsentProofs(request, answer.verdicts()).stream()
-            .allMatch(proof -> source.acceptsMissingDependency(proof, request.epoch()))) {
+    if (answer.verdicts().size() != request.proofs().size()) {
+      return;
+    }
+    List<Proof> absentProofs = MissingDependencies.listAbsentProofs(request, answer.verdicts());
+    if (absentProofs.stream()
+        .allMatch(proof -> source.acceptsMissingDependency(proof, request.epoch()))) {
       chainsByAcceptingNode.put(node, answer.chain());
-      hasUnknownVerdict |= answer.verdicts().contains(Verdict.UNKNOWN);
+      hasUncheckedProof |= answer.verdicts().contains(Verdict.UNKNOWN);
+      hasUncheckedProof |=
+          absentProofs.stream().anyMatch(proof -> source.isWaiverUnchecked(proof, request.epoch()));
     }
   }
 
   /** Returns whether a node could not check a proof, which makes the cut untracked (rule 22). */
-  boolean hasUnknownVerdict() {
-    return hasUnknownVerdict;
+  boolean hasUncheckedProof() {
+    return hasUncheckedProof;
   }
 
   /** Nodes with different chains are asked again, because a repair can replace one's deltas. */

@@ -7,8 +7,9 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.ProofAuthenticator;
 import io.crosscut.platform.Platform;
-import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.protocol.message.CatalogProtocol.Answer;
 import io.crosscut.protocol.message.CatalogProtocol.CheckProofs;
+import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.EvidenceProtocol.ProvenLoss;
@@ -28,12 +29,15 @@ import io.crosscut.standby.store.DurableState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -77,6 +81,10 @@ public final class AlertService {
 
   public void addKey(EpochKey key) {
     file.addKey(key);
+  }
+
+  public List<EpochKey> listKeys() {
+    return file.getContent().keys();
   }
 
   /** Returns the alerts of this node's report to its peers and the catalog nodes. */
@@ -155,14 +163,35 @@ public final class AlertService {
     }
   }
 
-  /** Delays {@code reply} until a refused wait's alert is durable, because the caller may exit. */
-  private void recordVerdicts(CheckProofs query, Verdicts answer, Runnable reply) {
-    if (!query.isDependencyCheck()
-        && raiseAlert(
-            query, answer, LossAlert.SEEN_WRITES, proof -> verifyProof(query.sequence(), proof))) {
-      file.runWhenStored(reply);
+  /**
+   * Verifies the MACs of a wait's proofs. A refused wait's {@code reply} is delayed until its alert
+   * is durable, because the caller may exit.
+   */
+  private void recordVerdicts(CheckProofs query, Verdicts answer, Consumer<Answer> reply) {
+    if (query.connectionIds().size() != answer.verdicts().size()) {
+      reply.accept(answer);
+      return;
+    }
+    ProofAuthenticator authenticator =
+        new ProofAuthenticator(clusterId, query.sequence().timeline(), query.sequence().source());
+    // Empty until the coordinators have created a key, before which proofs are unsigned.
+    List<EpochKey> keys = listKeys().reversed();
+    Set<Proof> authenticProofs = new HashSet<>();
+    List<Verdict> verdicts = new ArrayList<>(answer.verdicts());
+    for (int index = 0; index < verdicts.size(); index++) {
+      Proof proof = query.proofs().get(index);
+      long connectionId = query.connectionIds().get(index);
+      if (keys.stream().anyMatch(key -> authenticator.verifyMac(key, proof, connectionId))) {
+        authenticProofs.add(proof);
+      } else if (proof.mac() != 0 && !keys.isEmpty() && verdicts.get(index) == Verdict.MATCHES) {
+        verdicts.set(index, Verdict.UNAUTHENTIC);
+      }
+    }
+    Verdicts verified = new Verdicts(answer.chain(), verdicts, answer.cutPosition());
+    if (raiseAlert(query, verified, LossAlert.SEEN_WRITES, authenticProofs::contains)) {
+      file.runWhenStored(() -> reply.accept(verified));
     } else {
-      reply.run();
+      reply.accept(verified);
     }
   }
 
@@ -192,16 +221,10 @@ public final class AlertService {
                 .filter(proof -> !LostProofs.containsWrites(storedProofs, proof))
                 .toList(),
             Math.max(savedEpoch, acknowledgedEpoch),
-            acknowledgedEpoch)
+            acknowledgedEpoch,
+            hasEnded)
         .ifPresent(this::storeAlert);
     return true;
-  }
-
-  private boolean verifyProof(SequenceId sequence, Proof proof) {
-    ProofAuthenticator authenticator =
-        new ProofAuthenticator(clusterId, sequence.timeline(), sequence.source());
-    return file.getContent().keys().reversed().stream()
-        .anyMatch(key -> authenticator.computeMac(key, proof) == proof.mac());
   }
 
   /**

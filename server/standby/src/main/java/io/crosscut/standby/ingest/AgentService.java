@@ -38,7 +38,9 @@ import io.crosscut.protocol.writer.WriterRegistry;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.divergence.AlertService;
 import io.crosscut.standby.read.ReadService;
+import io.crosscut.standby.read.RecentReports;
 import io.crosscut.standby.recovery.RecoveryGate;
+import io.crosscut.standby.replication.GroupPaths;
 import io.crosscut.standby.replication.Peer;
 import io.crosscut.standby.scrub.LossDetector;
 import io.crosscut.standby.store.DurableState;
@@ -60,9 +62,6 @@ public final class AgentService {
   /** Stores and forwards the agents' frames. */
   public interface FrameReceiver {
     void acceptFrame(Frame frame, boolean needsForwarding);
-
-    /** See {@link Acknowledgement#requestsDirectFrames}. */
-    boolean requestsDirectFrames();
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(AgentService.class);
@@ -77,6 +76,7 @@ public final class AgentService {
   private final DiskBudget budget;
   private final ReadService readService;
   private final AlertService alerts;
+  private final GroupPaths paths;
   private final FrameReceiver frameReceiver;
   private final Set<AgentSession> sessions = new LinkedHashSet<>();
   private final WriterRegistry writers;
@@ -84,6 +84,7 @@ public final class AgentService {
   private final MarkerWitness markerWitness;
   private final LinkScheduler scheduler;
   private final LossDetector losses;
+  private final RecentReports<AgentState> agentStates;
   private long acknowledgementRound;
   private long sealRequestId;
 
@@ -99,13 +100,16 @@ public final class AgentService {
       LossDetector losses,
       WitnessedMarkers witnessedMarkers,
       Collection<Peer> peers,
+      GroupPaths paths,
       FrameReceiver frameReceiver) {
     random = platform.random();
+    agentStates = new RecentReports<>(platform.clock());
     this.writer = writer;
     this.gate = gate;
     this.budget = budget;
     this.readService = readService;
     this.alerts = alerts;
+    this.paths = paths;
     this.frameReceiver = frameReceiver;
     this.scheduler = scheduler;
     this.losses = losses;
@@ -134,7 +138,12 @@ public final class AgentService {
     return writers;
   }
 
-  /** Returns the recent reports, by agent name. */
+  /** Returns the recent state of each agent, also of those that are not their source's writer. */
+  public Map<String, AgentState> getAgentStates() {
+    return agentStates.listRecent();
+  }
+
+  /** Returns the writers' recent reports, by the agents' names in the topology. */
   public Map<String, AgentReport> getReports() {
     return scheduler.getReports();
   }
@@ -162,7 +171,7 @@ public final class AgentService {
    * acknowledgement.
    */
   private void sendAcknowledgements() {
-
+    paths.updatePaths();
     markerWitness.retryRequests();
     boolean includeSpares = acknowledgementRound++ % ROUNDS_PER_SPARE_ACKNOWLEDGEMENT == 0;
     LinkScheduler.Schedule schedule =
@@ -225,7 +234,10 @@ public final class AgentService {
   }
 
   private final class AgentSession implements Acceptor.Session {
+    /** Has the name that all agents of the source share. */
     final Hello agent;
+
+    final String ownName;
     final Connection connection;
     final WriterRegistry.Member member;
     boolean subscribed;
@@ -235,9 +247,10 @@ public final class AgentService {
     private @Nullable SequenceId subscribedBase;
 
     AgentSession(Hello agent, Connection connection) {
-      this.agent = agent;
+      this.agent = agent.removeAgentSuffix();
+      ownName = agent.name();
       this.connection = connection;
-      member = writers.openMember(agent, connection);
+      member = writers.openMember(this.agent, connection);
     }
 
     boolean isFenced() {
@@ -266,16 +279,18 @@ public final class AgentService {
                   || writer.isCongested(sequence)
                   || budget.isFull()
                   || (!sequence.isBase() && budget.isReservedForOthers(source, seeding)),
-              frameReceiver.requestsDirectFrames(),
-              !sequence.isBase() && schedule.pausedAgents().contains(agent.name())
-                  ? 0
-                  : budget.getWindowBytes(),
+              paths.hasFailedPeer(),
+              budget.getWindowBytes(),
               stored && budget.needsReseed(source),
               losses.getBaseState(sequence),
               sealRequestId,
               !gate.isOpen(),
               durableState.getTopology().epoch(),
-              markerWitness.listPendingManifests(sequence)));
+              markerWitness.listPendingManifests(sequence),
+              paths.getSlowNode(),
+              paths.getForwardingDelayNanos(),
+              schedule.queueingNanos(),
+              writer.getWriteDelayNanos()));
     }
 
     @Override
@@ -289,6 +304,9 @@ public final class AgentService {
           subscribed = true;
           spare = report.state() == AgentState.SPARE;
           seeding = report.seeding() != null;
+          if (!spare) {
+            agentStates.addReport(ownName, report.state());
+          }
           if (!spare && !member.isVoteGrantedToOther()) {
             scheduler.addReport(agent.name(), report);
           }

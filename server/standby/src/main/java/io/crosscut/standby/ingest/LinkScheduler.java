@@ -1,16 +1,15 @@
 package io.crosscut.standby.ingest;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Clock;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.standby.read.RecentReports;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Derives from the agents' reports what they need to give the oldest epoch priority (rule 8). See
@@ -23,7 +22,8 @@ public final class LinkScheduler {
    * @param extraLeadEpochs how much further than usual an agent may be ahead at full priority.
    *     During a catch-up, reports are so many epochs out of date that every agent would otherwise
    *     yield
-   * @param pausedAgents those that are far ahead and cannot measure that the link is saturated
+   * @param queueingNanos the time for which the oldest sender's frames queue on a saturated link.
+   *     If that link has one queue for each host, the other hosts cannot measure it
    */
   record Schedule(
       String oldestSender,
@@ -31,7 +31,7 @@ public final class LinkScheduler {
       long secondOldestEpoch,
       long extraLeadEpochs,
       int backloggedCount,
-      Set<String> pausedAgents) {
+      long queueingNanos) {
     /**
      * Returns {@code extraLeadEpochs} after the oldest epoch that a working agent other than {@code
      * agent} has to send.
@@ -44,35 +44,34 @@ public final class LinkScheduler {
 
   private static final int BACKLOG_SPREAD_EPOCHS = 8;
   private static final long BACKLOG_TIME_CONSTANT_NANOS = MILLISECONDS.toNanos(700);
+  private static final long RATE_TIME_CONSTANT_NANOS = SECONDS.toNanos(3);
+  private static final long PEAK_TIME_CONSTANT_NANOS = MINUTES.toNanos(5);
 
-  /** On a link with one queue for each host, hosts within this lead keep their queues filled. */
-  private static final Duration FAIR_QUEUE_LEAD = Duration.ofMillis(1200);
-
-  /** On such a link, hosts beyond this lead pause. */
-  private static final Duration MAX_FAIR_QUEUE_LEAD = Duration.ofMillis(1800);
+  /** The link counts as saturated at this fraction of its peak rate. */
+  private static final double SATURATED_FRACTION = 0.85;
 
   private final Clock clock;
-  private final long fairQueueLeadEpochs;
-  private final long maxLeadEpochs;
   private final RecentReports<AgentReport> reports;
-  private final FairQueueDetector fairQueueDetector = new FairQueueDetector();
   private long foreignBacklogEpoch = Long.MAX_VALUE;
   private long updatedAtNanos;
 
   /** A decaying maximum of the longest backlog: it rises at once and falls gradually. */
   private double recentBacklogEpochs;
 
-  public LinkScheduler(Clock clock, Duration epochInterval) {
+  /** An exponentially decaying sum of all agents' sent bytes, and so proportional to their rate. */
+  private double recentBytes;
+
+  private double peakBytes;
+
+  public LinkScheduler(Clock clock) {
     this.clock = clock;
-    fairQueueLeadEpochs = FAIR_QUEUE_LEAD.dividedBy(epochInterval);
-    maxLeadEpochs = 1 + MAX_FAIR_QUEUE_LEAD.dividedBy(epochInterval);
     reports = new RecentReports<>(clock);
     updatedAtNanos = clock.getMonotonicNanos();
   }
 
   void addReport(String agent, AgentReport report) {
     long previousBytes = getReports().getOrDefault(agent, report).sentBytes();
-    fairQueueDetector.addSentBytes(Math.max(0, report.sentBytes() - previousBytes));
+    recentBytes += (double) Math.max(0, report.sentBytes() - previousBytes);
     reports.addReport(agent, report);
   }
 
@@ -110,16 +109,25 @@ public final class LinkScheduler {
     }
     long elapsedNanos = clock.getMonotonicNanos() - updatedAtNanos;
     updatedAtNanos += elapsedNanos;
-    fairQueueDetector.updateState(elapsedNanos, findQueueingNanos(shipping, oldestSender));
-    long catchUpEpochs =
-        updateCatchUpEpochs(elapsedNanos, Math.max(0, newestMarkerEpoch - oldestEpoch));
+    double decay = Math.exp((double) -elapsedNanos / BACKLOG_TIME_CONSTANT_NANOS);
+    long backlogEpochs = Math.max(0, newestMarkerEpoch - oldestEpoch);
+    recentBacklogEpochs = backlogEpochs + Math.max(0, recentBacklogEpochs - backlogEpochs) * decay;
+    long catchUpEpochs = (long) recentBacklogEpochs - backlogEpochs;
+    recentBytes *= Math.exp((double) -elapsedNanos / RATE_TIME_CONSTANT_NANOS);
+    peakBytes =
+        Math.max(
+            recentBytes, peakBytes * Math.exp((double) -elapsedNanos / PEAK_TIME_CONSTANT_NANOS));
+    // A bottleneck on the oldest sender's host causes the same queue, but then the total rate falls
+    // when the other hosts yield.
+    boolean isSaturated =
+        backlogEpochs > BACKLOG_SPREAD_EPOCHS && recentBytes >= SATURATED_FRACTION * peakBytes;
     return new Schedule(
         oldestSender,
         oldestEpoch,
         secondOldestEpoch,
-        catchUpEpochs + (fairQueueDetector.isDetected() ? fairQueueLeadEpochs : 0),
+        catchUpEpochs,
         countBackloggedAgents(assignedAgents, oldestEpoch, BACKLOG_SPREAD_EPOCHS + catchUpEpochs),
-        fairQueueDetector.isDetected() ? findAgentsFarAhead(shipping, oldestEpoch) : Set.of());
+        isSaturated ? findQueueingNanos(shipping, oldestSender) : 0);
   }
 
   private Map<String, AgentReport> getShippingReports() {
@@ -139,14 +147,6 @@ public final class LinkScheduler {
             .reduce(0, Math::max);
   }
 
-  private long updateCatchUpEpochs(long elapsedNanos, long backlogEpochs) {
-    double excessEpochs =
-        Math.max(0, recentBacklogEpochs - backlogEpochs)
-            * Math.exp((double) -elapsedNanos / BACKLOG_TIME_CONSTANT_NANOS);
-    recentBacklogEpochs = backlogEpochs + excessEpochs;
-    return (long) excessEpochs;
-  }
-
   /** An agent that is unreachable counts, because after an outage all of them return together. */
   private int countBackloggedAgents(
       List<String> assignedAgents, long oldestEpoch, long spreadEpochs) {
@@ -161,12 +161,5 @@ public final class LinkScheduler {
       }
     }
     return count;
-  }
-
-  private Set<String> findAgentsFarAhead(Map<String, AgentReport> shipping, long oldestEpoch) {
-    return shipping.entrySet().stream()
-        .filter(agent -> agent.getValue().sendingEpoch() - maxLeadEpochs > oldestEpoch)
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
   }
 }

@@ -10,8 +10,11 @@ import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.GroupView;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What a standby checks before it changes its store. The checks restate the rules, and share no
@@ -95,10 +98,11 @@ public final class StoreInvariants {
     for (SequenceId generation : state.listGenerations()) {
       IntervalSet before = IntervalSet.EMPTY;
       IntervalSet after = IntervalSet.EMPTY;
+      Set<Long> remainingStarts = listStartsAfterDeletion(state, generation, bases);
       for (long start : state.listStartEpochs(generation)) {
         long end = state.getSequence(generation).findChainEnd(start);
         before = before.unite(IntervalSet.ofRange(start, end));
-        if (start == 0 || !bases.contains(generation.getBaseAt(start))) {
+        if (remainingStarts.contains(start)) {
           boolean retainsDeltas = start >= lastEpochs.getOrDefault(generation, 0L);
           after = after.unite(IntervalSet.ofRange(start, retainsDeltas ? end : start));
         }
@@ -111,5 +115,24 @@ public final class StoreInvariants {
       checkInvariant(
           lost.isEmpty(), "a deletion would lose restorable cuts %s of %s", lost, generation);
     }
+  }
+
+  /** Returns the epochs at which a chain of layers ends that has none of {@code deletedLayers}. */
+  private static Set<Long> listStartsAfterDeletion(
+      DurableState state, SequenceId generation, List<SequenceId> deletedLayers) {
+    Set<Long> epochs = new HashSet<>();
+    if (state.view().getShare(generation).startsEmpty()) {
+      epochs.add(generation.generation() - 1);
+    }
+    state.layers().listCompleteLayers(generation).stream()
+        .filter(layer -> !deletedLayers.contains(layer))
+        .sorted(Comparator.comparingLong(SequenceId::baseEpoch))
+        .forEachOrdered(
+            layer -> {
+              if (!layer.isIncremental() || epochs.contains(layer.firstEpoch() - 1)) {
+                epochs.add(layer.baseEpoch());
+              }
+            });
+    return epochs;
   }
 }

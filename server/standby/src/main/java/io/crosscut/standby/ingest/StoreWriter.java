@@ -3,7 +3,9 @@ package io.crosscut.standby.ingest;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
 import io.crosscut.platform.storage.ContinuityRecord;
+import io.crosscut.protocol.CutTrace;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.protocol.frame.FrameSetId;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
 import io.crosscut.protocol.message.Retention;
@@ -21,6 +23,7 @@ import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.FrameStore;
 import io.crosscut.standby.store.FrameStore.DeferredWrite;
 import io.crosscut.standby.store.GroupView;
+import io.crosscut.standby.store.RecentEntries;
 import io.crosscut.standby.store.RepairPlan;
 import io.crosscut.standby.store.StoreEntry.DeltaEntry;
 import io.crosscut.standby.store.StoreLayout;
@@ -63,6 +66,7 @@ public final class StoreWriter implements BatchedStore {
   private final Runnable durableStateListener;
   private final ContinuityRecord continuity;
   private DurableState durableState;
+  private boolean areDeltasPaused;
 
   /**
    * Recovers the stores, and calls {@code durableStateListener} on the event loop after each batch.
@@ -102,16 +106,18 @@ public final class StoreWriter implements BatchedStore {
         new CutSaver(platform.clock(), this, metadata, new StoreReader(platform.disk(), layout));
     deltaQueue =
         new BatchQueue<>(
-            platform.loop(),
+            platform,
             "delta-writer",
             MAX_QUEUED_DELTA_BYTES,
+            epoch -> getView().listSequencesAt(epoch).size(),
             this::createDeltaTask,
             this::finishDeltaBatch);
     baseQueue =
         new BatchQueue<>(
-            platform.loop(),
+            platform,
             "base-writer",
             MAX_QUEUED_BASE_BYTES,
+            _ -> 1,
             this::createBaseTask,
             this::finishBaseBatch);
   }
@@ -165,8 +171,32 @@ public final class StoreWriter implements BatchedStore {
         .anyMatch(epoch -> getRetention().floorEpoch() <= epoch && epoch < floorEpoch);
   }
 
+  public RecentEntries getRecentEntries() {
+    return deltaStore.getRecentEntries();
+  }
+
+  /** Returns the age of the oldest accepted frame of a delta that is not durable yet, or 0. */
+  public long getWriteDelayNanos() {
+    return deltaQueue.getWriteDelayNanos();
+  }
+
+  /** See {@link BatchQueue#hasBacklog}. */
+  public boolean hasDeltaBacklog() {
+    return deltaQueue.hasBacklog();
+  }
+
+  /** While {@code value} is true, no frame of a delta is accepted or repaired. */
+  public void setDeltasPaused(boolean value) {
+    areDeltasPaused = value;
+  }
+
+  /** See {@link #setDeltasPaused}. */
+  public boolean isPaused(SequenceId sequence) {
+    return areDeltasPaused && !sequence.isBase();
+  }
+
   boolean isCongested(SequenceId sequence) {
-    return getQueue(sequence).isCongested();
+    return isPaused(sequence) || getQueue(sequence).isCongested();
   }
 
   /** Returns the bytes that only the deltas up to {@code epoch} need. */
@@ -174,9 +204,16 @@ public final class StoreWriter implements BatchedStore {
     return deltaStore.getBytesThrough(epoch);
   }
 
-  /** Stores a frame of a running agent, unless its timeline is fenced or the queue is full. */
+  /**
+   * Stores a frame of a running agent, unless its timeline is fenced, its sequence is paused or the
+   * queue is full.
+   */
   public void offerFrame(Frame frame) {
-    if (!metadata.isFenced(frame.sequence().timeline())) {
+    if (frame.set().kind() == FrameSetId.Kind.MANIFEST && !frame.sequence().isBase()) {
+      CutTrace.recordStage(
+          CutTrace.Stage.RECEIVED, frame.sequence().source(), frame.set().getEpoch());
+    }
+    if (!metadata.isFenced(frame.sequence().timeline()) && !isPaused(frame.sequence())) {
       getQueue(frame.sequence()).offerFrame(frame);
     }
   }
@@ -289,6 +326,7 @@ public final class StoreWriter implements BatchedStore {
     DurableState previous = durableState;
     boolean isCurrent = metadata.isDiskCurrent();
     return () -> {
+      long startNanos = CutTrace.readNanos();
       CutSaver.StoredMetadata stored = round.saveCuts();
       deltaStore.appendMetadata(stored.state(), stored.topology(), stored.retention());
       for (Frame frame : deltaFilter.filterFrames(frames)) {
@@ -299,9 +337,23 @@ public final class StoreWriter implements BatchedStore {
         continuity.recordCounter(deltaStore.getEndPosition());
       }
       DurableState updated = previous.updateDeltas(deltaStore.createSnapshot());
+      traceBatch(startNanos, newDeltas, previous.getWatermark(), updated.getWatermark());
       return new BatchResult(
           updated, round.findCandidates(updated, newDeltas), deltaStore.prepareDueCheckpoint());
     };
+  }
+
+  private static void traceBatch(
+      long startNanos, List<DeltaEntry> newDeltas, Watermark previous, Watermark saved) {
+    for (DeltaEntry entry : newDeltas) {
+      String source = entry.sequence().source();
+      CutTrace.recordStage(
+          CutTrace.Stage.WRITING, source, entry.delta().manifest().getEpoch(), startNanos);
+      CutTrace.recordStage(CutTrace.Stage.STORED, source, entry.delta().manifest().getEpoch());
+    }
+    if (saved.epoch() > previous.epoch()) {
+      CutTrace.recordStage(CutTrace.Stage.SAVED, "", saved.epoch());
+    }
   }
 
   private void finishDeltaBatch(BatchResult result) {

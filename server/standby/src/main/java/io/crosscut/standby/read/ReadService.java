@@ -24,6 +24,7 @@ import io.crosscut.protocol.message.CatalogProtocol.ReadFrames;
 import io.crosscut.protocol.message.CatalogProtocol.ReadStart;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.StoredFrames;
+import io.crosscut.protocol.message.CatalogProtocol.StoredLayer;
 import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
 import io.crosscut.protocol.message.CatalogProtocol.Verdicts;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
@@ -49,6 +50,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -119,7 +121,8 @@ public final class ReadService {
 
   private final Clock clock;
   private final StoreWriter writer;
-  private VerdictListener verdictListener = (_, _, reply) -> reply.run();
+  private VerdictListener verdictListener = (_, answer, reply) -> reply.accept(answer);
+  private Predicate<SequenceId> isEvictionRequested = _ -> false;
   private final Scrubber scrubber;
   private final List<ReaderThread> threads;
 
@@ -154,6 +157,7 @@ public final class ReadService {
         new ReaderThread(
             platform.loop().createWorker("dependency-reader"),
             new StoreReader(platform.disk(), layout));
+    dependencyThread.reader.useRecentEntries(writer.getRecentEntries());
     proofThread =
         new ReaderThread(
             platform.loop().createWorker("proof-reader"), new StoreReader(platform.disk(), layout));
@@ -177,6 +181,11 @@ public final class ReadService {
     }
   }
 
+  /** {@code condition} returns {@link StoredStart#requestsEviction} for a generation. */
+  public void setEvictionCondition(Predicate<SequenceId> condition) {
+    isEvictionRequested = condition;
+  }
+
   /** Damaged parts and deltas do not matter here, because a restore reads each from any node. */
   public StoredStart findStart(ReadStart query) {
     DurableState durableState = writer.getDurableState();
@@ -190,8 +199,11 @@ public final class ReadService {
         ? new StoredStart(
             true,
             requireNonNull(start),
-            durableState.getSequence(query.sequence().getBaseAt(start)).partCount())
-        : new StoredStart(false, 0, 0);
+            durableState.listChain(query.sequence(), start).stream()
+                .map(layer -> new StoredLayer(layer, durableState.getSequence(layer).partCount()))
+                .toList(),
+            isEvictionRequested.test(query.sequence()))
+        : new StoredStart(false, 0, List.of());
   }
 
   /** Answers {@code requestId} with the result of {@code read}, once there is memory for it. */
@@ -254,7 +266,7 @@ public final class ReadService {
         LongStream.of(query.epoch()),
         (reader, epoch, reply) -> {
           Delta delta = readDelta(reader, durableState, sequence, epoch);
-          SequenceId base = sequence.getBaseAt(startEpoch.get());
+          SequenceId base = durableState.findLastLayer(sequence, startEpoch.get());
           ProofChecker checker =
               new ProofChecker(
                   reader,
@@ -289,7 +301,7 @@ public final class ReadService {
                             query.epoch(),
                             MissingDependencies.listAbsentProofs(query, answer.verdicts())));
           }
-          verdictListener.onVerdicts(query, answer, () -> callback.accept(answer));
+          verdictListener.onVerdicts(query, answer, callback);
         });
   }
 
@@ -339,9 +351,9 @@ public final class ReadService {
     return missingDependencies;
   }
 
-  /** Receives each answer of {@link #checkProofs}, which {@code reply} then sends. */
+  /** Receives each answer of {@link #checkProofs}, and passes the final one to {@code reply}. */
   public interface VerdictListener {
-    void onVerdicts(CheckProofs query, Verdicts answer, Runnable reply);
+    void onVerdicts(CheckProofs query, Verdicts answer, Consumer<Answer> reply);
   }
 
   public void setVerdictListener(VerdictListener listener) {
@@ -356,6 +368,7 @@ public final class ReadService {
     if (sequence.isBase()
         ? sequence.baseEpoch() < retention.floorEpoch()
             && !retention.listBaseEpochs().contains(sequence.baseEpoch())
+            && !durableState.isInRestorableBase(sequence)
         : query.epoch() <= retention.floorEpoch()) {
       graceEndNanos = clock.getMonotonicNanos() + READ_GRACE_NANOS;
     }
@@ -407,7 +420,7 @@ public final class ReadService {
     if (durableState.getSequence(sequence).isStored(epoch)) {
       return reader.readDelta(sequence, epoch);
     }
-    SequenceId base = sequence.getBaseAt(epoch);
+    SequenceId base = durableState.findLastLayer(sequence, epoch);
     DeltaManifest lastPart =
         reader.readDelta(base, durableState.getSequence(base).partCount()).manifest();
     if (lastPart.baseEnd() == null || lastPart.baseEnd().delta() == null) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.AgentNames;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.Answer;
@@ -19,6 +20,7 @@ import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.NodeVersion;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
+import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.metrics.AgeRecorder;
 import io.crosscut.protocol.metrics.RateMeter;
@@ -115,10 +117,17 @@ public final class ReportService {
     ages = new AgeRecorder(ratesSampledAtNanos);
   }
 
-  /** {@code backupId} is that of the query's known watermark, or 0 from an earlier release. */
-  public void answerQuery(ReadReport query, long backupId, Consumer<Answer> callback) {
+  /**
+   * Answers {@code query} once it is satisfied or has timed out.
+   *
+   * @param backupId that of the query's known watermark, or 0 from an earlier release
+   * @param trustsSender whether to adopt that watermark, which declares cuts as saved
+   */
+  public void answerQuery(
+      ReadReport query, long backupId, boolean trustsSender, Consumer<Answer> callback) {
     // Only a peer can show that this directory is the backup's, and drops no announced cut.
-    if (gate.isOpen()
+    if (trustsSender
+        && gate.isOpen()
         && (backupId == 0 || backupId == backupIdFile.getBackupId())
         && query.knownWatermark().timeline() <= writer.getTimeline()) {
       writer.getMetadata().adoptWatermark(query.knownWatermark());
@@ -214,7 +223,6 @@ public final class ReportService {
         detailed ? catalog.findLatestPromotion().orElse(null) : null,
         ages.getHistory(nowNanos, historySeconds),
         detailed ? listVersions() : Map.of(),
-        getPeerConnectionAgesNanos(),
         gate.describeObstacle(catalog.isRecovering()).orElse(null),
         peers.stream().collect(Collectors.toMap(Peer::getName, Peer::getConnectionId)),
         durableState.getState().recoveredAfterFence(),
@@ -224,19 +232,13 @@ public final class ReportService {
         detailed ? catalog.getFollowerEpochs() : Map.of());
   }
 
-  private Map<String, Long> getPeerConnectionAgesNanos() {
-    Map<String, Long> agesByPeer = new TreeMap<>();
-    peers.forEach(peer -> agesByPeer.put(peer.getName(), peer.getConnectionAgeNanos()));
-    return agesByPeer;
-  }
-
   /** Records the version of the agent or coordinator that has opened a connection. */
   public void recordVersion(Hello peer) {
     versionsByPeer.put(peer.name(), peer.version());
   }
 
   private Map<String, NodeVersion> listVersions() {
-    Set<String> reportingPeers = new HashSet<>(agents.getReports().keySet());
+    Set<String> reportingPeers = new HashSet<>(agents.getAgentStates().keySet());
     reportingPeers.addAll(coordinators.getReports().keySet());
     Map<String, NodeVersion> versions = new TreeMap<>(versionsByPeer);
     versions.keySet().retainAll(reportingPeers);
@@ -246,6 +248,14 @@ public final class ReportService {
 
   private List<SourceReport> listSourceReports(DurableState durableState, long nowNanos) {
     Map<String, AgentReport> agentReports = agents.getReports();
+    Map<String, Map<String, AgentState>> statesByBaseName = new HashMap<>();
+    agents
+        .getAgentStates()
+        .forEach(
+            (name, state) ->
+                statesByBaseName
+                    .computeIfAbsent(AgentNames.getBaseName(name), _ -> new TreeMap<>())
+                    .put(name, state));
     GroupView view =
         durableState.getTopology().sources().isEmpty() ? configuredView : durableState.view();
     List<SourceReport> reports = new ArrayList<>();
@@ -258,7 +268,8 @@ public final class ReportService {
                 durableState.getReproducibleEpochs(source),
                 !durableState.getSequence(source.getCurrentSequence()).brokenEpochs().isEmpty(),
                 agent,
-                agent == null ? 0 : sampleSendRate(source.agent(), agent, nowNanos)));
+                agent == null ? 0 : sampleSendRate(source.agent(), agent, nowNanos),
+                statesByBaseName.getOrDefault(source.agent(), Map.of())));
       }
     }
     return reports;
@@ -285,24 +296,26 @@ public final class ReportService {
             ? OptionalLong.empty()
             : evidence.findReading(nodeName, platform.clock().getBootId()).stream()
                 .mapToLong(ClockReading::monotonicNanos)
-                .filter(originNanos -> isConsistentAge(nowNanos - originNanos, evidence.epoch()))
+                .filter(originNanos -> isConsistentAge(nowNanos - originNanos, evidence))
                 .findAny());
   }
 
   /**
-   * Returns false if the age is too small for the count of opened epochs, which means that this
-   * node's clock was paused. Each epoch from {@code firstEpoch} to the open one has lasted an
-   * interval, except that a late proposal or a new leader shortens one.
+   * Returns false if the age is below the time that the coordinators have counted since {@code
+   * evidence}, which means that this node's clock was paused. Each epoch has lasted one interval
+   * and its extra ones, except that a late proposal or a new leader shortens one.
    */
-  private boolean isConsistentAge(long elapsedNanos, long firstEpoch) {
-    long openEpoch =
-        coordinators.getReports().values().stream()
-            .mapToLong(CoordinatorReport::openEpoch)
-            .max()
-            .orElse(0);
-    long endedEpochCount = openEpoch - firstEpoch;
+  private boolean isConsistentAge(long elapsedNanos, EpochRecord evidence) {
+    long intervalCount = 0;
+    for (CoordinatorReport report : coordinators.getReports().values()) {
+      if (report.openEpoch() >= evidence.epoch()) {
+        // Coordinators that have lost their log count the extra intervals from 0 again.
+        long extraCount = Math.max(0, report.extraIntervalCount() - evidence.extraIntervalCount());
+        intervalCount = Math.max(intervalCount, report.openEpoch() - evidence.epoch() + extraCount);
+      }
+    }
     return elapsedNanos >= 0
         && ClockReading.addDriftMargin(elapsedNanos) / epochIntervalNanos
-            >= endedEpochCount - MAX_SHORTENED_EPOCHS;
+            >= intervalCount - MAX_SHORTENED_EPOCHS;
   }
 }

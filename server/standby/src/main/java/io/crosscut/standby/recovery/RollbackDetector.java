@@ -27,14 +27,14 @@ public final class RollbackDetector {
   private static final long MAX_UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
   private final Clock clock;
-  private final long toleranceEpochCount;
+  private final long toleranceIntervalCount;
   private final Map<String, ClockOffset> offsetsByPeer = new HashMap<>();
   private long updatedAtNanos;
   private long runningNanos;
 
   public RollbackDetector(Clock clock, Duration epochInterval) {
     this.clock = clock;
-    toleranceEpochCount = Math.ceilDiv(TOLERANCE_NANOS, epochInterval.toNanos());
+    toleranceIntervalCount = Math.ceilDiv(TOLERANCE_NANOS, epochInterval.toNanos());
     updatedAtNanos = clock.getMonotonicNanos();
   }
 
@@ -63,18 +63,21 @@ public final class RollbackDetector {
       return false;
     }
     boolean isPeerDifferent =
-        hasSeenNewerState(state, ownState) || hasMissedCuts(peerName, ownState);
+        hasSeenNewerState(state, ownState)
+            || hasMissedCuts(peerName, ownState, ownState.peerExtraIntervalCounts());
     ClockOffset previous = offsetsByPeer.get(peerName);
     if (previous == null || !previous.bootId().equals(reading.bootId())) {
       return isPeerDifferent && !isThirdNodeResponsive;
     }
     // The peer may have failed at the snapshot, and the third node saved later cuts with this one.
+    // A node that lags by one long epoch of an overload is still current.
     boolean wasThirdNodeCurrent =
         ownState.peerWatermarks().keySet().stream()
             .filter(name -> !name.equals(peerName))
             .anyMatch(
                 name ->
-                    !hasMissedCuts(name, ownState) && !wasAbsentAt(name, previous.runningNanos()));
+                    !hasMissedCuts(name, ownState, Map.of())
+                        && !wasAbsentAt(name, previous.runningNanos()));
     return (isPeerDifferent || wasThirdNodeCurrent)
         && computeOffset(reading).nanos() - previous.nanos() > TOLERANCE_NANOS;
   }
@@ -91,11 +94,24 @@ public final class RollbackDetector {
         && state.recipientWatermark() > ownState.watermark().epoch();
   }
 
-  /** Returns whether this node and the third have saved cuts without {@code peerName}. */
-  private boolean hasMissedCuts(String peerName, NodeState ownState) {
+  /**
+   * Returns whether this node and the third have saved cuts without {@code peerName} for longer
+   * than the tolerance. {@code extraIntervalCounts} adds the time by which overloads lengthened
+   * epochs.
+   */
+  private boolean hasMissedCuts(
+      String peerName, NodeState ownState, Map<String, Long> extraIntervalCounts) {
     long peerEpoch = ownState.peerWatermarks().getOrDefault(peerName, 0L);
-    return ownState.peerWatermarks().values().stream()
-        .anyMatch(epoch -> epoch - peerEpoch > toleranceEpochCount);
+    long peerExtraCount = extraIntervalCounts.getOrDefault(peerName, 0L);
+    return ownState.peerWatermarks().entrySet().stream()
+        .filter(other -> other.getValue() > peerEpoch)
+        .anyMatch(
+            other -> {
+              long extraCount =
+                  extraIntervalCounts.getOrDefault(other.getKey(), 0L) - peerExtraCount;
+              return other.getValue() - peerEpoch + Math.max(0, extraCount)
+                  > toleranceIntervalCount;
+            });
   }
 
   private ClockOffset computeOffset(ClockReading reading) {

@@ -26,18 +26,11 @@ final class FrameForwarder {
   /** Has space for the frames that arrive before the agents have noticed the forwarding delay. */
   private static final long MAX_QUEUED_BYTES = 40 << 20;
 
-  private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
   private static final long RETRY_DELAY_NANOS = MILLISECONDS.toNanos(1);
   private static final long ROUND_TRIP_MAX_AGE_NANOS = MILLISECONDS.toNanos(100);
-  private static final long MAX_REPORTED_DELAY_NANOS = SECONDS.toNanos(1);
 
   /** The peer would repair a frame that waits this long, and so receive it twice. */
-  private static final long MAX_QUEUEING_NANOS = 2 * MAX_REPORTED_DELAY_NANOS;
-
-  private static final long OVERLOAD_QUEUEING_NANOS = MILLISECONDS.toNanos(10);
-
-  /** About the time for which the socket buffers delay a frame when they are full. */
-  private static final long OVERLOAD_DURATION_NANOS = MILLISECONDS.toNanos(100);
+  static final long MAX_QUEUEING_NANOS = SECONDS.toNanos(2);
 
   private record QueuedFrame(Frame frame, long queuedAtNanos) {}
 
@@ -46,13 +39,10 @@ final class FrameForwarder {
   private final StripeSelector<Dialer> selector;
   private final Deque<QueuedFrame> queue = new ArrayDeque<>();
   private long queuedBytes;
-  private long progressAtNanos;
-  private boolean blocked;
-  private long overloadedUntilNanos;
+  private boolean isRetryScheduled;
 
   FrameForwarder(Platform platform, Endpoint peer, Hello hello) {
     this.platform = platform;
-    overloadedUntilNanos = platform.clock().getMonotonicNanos();
     dialers =
         Stream.generate(() -> new Dialer(platform, peer, hello, _ -> {}))
             .limit(CONNECTION_COUNT)
@@ -61,11 +51,10 @@ final class FrameForwarder {
   }
 
   void forwardFrame(Frame frame) {
-    if (queuedBytes < MAX_QUEUED_BYTES && getQueueingNanos() < MAX_QUEUEING_NANOS) {
+    if (queuedBytes < MAX_QUEUED_BYTES) {
       queue.addLast(new QueuedFrame(frame, platform.clock().getMonotonicNanos()));
       queuedBytes += frame.payload().length;
-      // A longer queue has a retry scheduled.
-      if (queue.size() == 1) {
+      if (!isRetryScheduled) {
         sendQueuedFrames();
       }
     }
@@ -78,38 +67,25 @@ final class FrameForwarder {
         : platform.clock().getMonotonicNanos() - queue.getFirst().queuedAtNanos();
   }
 
-  /** Returns whether the peer accepts frames, but more slowly than they arrive. */
-  boolean isOverloaded() {
-    return platform.clock().getMonotonicNanos() - overloadedUntilNanos < 0;
-  }
-
   /** Estimates how long a forwarded frame currently takes to reach the peer. */
   long getDelayNanos() {
-    long roundTripNanos = dialers.stream().mapToLong(Dialer::getRoundTripNanos).max().orElseThrow();
-    return Math.min(getQueueingNanos() + roundTripNanos, MAX_REPORTED_DELAY_NANOS);
+    return getQueueingNanos()
+        + dialers.stream().mapToLong(Dialer::getDelayNanos).max().orElseThrow();
+  }
+
+  void clearQueue() {
+    queue.clear();
+    queuedBytes = 0;
   }
 
   private void sendQueuedFrames() {
-    while (!queue.isEmpty() && trySendFrame(queue.getFirst().frame())) {
-      if (getQueueingNanos() > OVERLOAD_QUEUEING_NANOS) {
-        overloadedUntilNanos = platform.clock().getMonotonicNanos() + OVERLOAD_DURATION_NANOS;
-      }
+    while (!queue.isEmpty()
+        && (getQueueingNanos() > MAX_QUEUEING_NANOS || trySendFrame(queue.getFirst().frame()))) {
       queuedBytes -= queue.removeFirst().frame().payload().length;
-      blocked = false;
     }
-    if (queue.isEmpty()) {
-      return;
-    }
-    long nowNanos = platform.clock().getMonotonicNanos();
-    if (!blocked) {
-      blocked = true;
-      progressAtNanos = nowNanos;
-    }
-    if (nowNanos - progressAtNanos < STALL_TIMEOUT_NANOS) {
+    isRetryScheduled = !queue.isEmpty();
+    if (isRetryScheduled) {
       platform.loop().schedule(RETRY_DELAY_NANOS, this::sendQueuedFrames);
-    } else {
-      queue.clear();
-      queuedBytes = 0;
     }
   }
 

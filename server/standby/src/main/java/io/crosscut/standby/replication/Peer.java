@@ -1,8 +1,8 @@
 package io.crosscut.standby.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.connector.source.EpochKey;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.Platform;
@@ -12,12 +12,14 @@ import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.StoredStart;
 import io.crosscut.protocol.message.ClockReading;
+import io.crosscut.protocol.message.EvidenceProtocol.ShareEpochKey;
 import io.crosscut.protocol.message.ProtocolMessage;
 import io.crosscut.protocol.message.ReplicationProtocol.FloorProposal;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerAddresses;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairRequest;
+import io.crosscut.protocol.message.ReplicationProtocol.SequenceEnd;
 import io.crosscut.protocol.message.ReplicationProtocol.StoredCutRange;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
@@ -45,13 +47,12 @@ import org.jspecify.annotations.Nullable;
  * The connections to another standby. Each purpose has its own, so that none queues behind another.
  */
 public final class Peer implements RepairSource {
+  public static final long STATE_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
   private static final long MAX_QUEUED_STATE_BYTES = 64 << 10;
   private static final int MAX_PENDING_REQUEST_COUNT = 4096;
   private static final int REPAIR_CONNECTION_COUNT = 3;
-  private static final long SATURATION_NANOS = MILLISECONDS.toNanos(100);
-
   private static final long STATE_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
-  private static final long FAILURE_EXPIRY_NANOS = SECONDS.toNanos(1);
 
   private final Clock clock;
   private final String name;
@@ -64,15 +65,20 @@ public final class Peer implements RepairSource {
   private int repairRotation;
   private final TopologySender topologySender = new TopologySender();
   private boolean catchingUp;
+  private boolean sharedDiskSaturated;
+  private long savedEpoch;
+  private List<SequenceEnd> reportedSequences = List.of();
   private long stateReceivedAtNanos;
   private long activeAtNanos;
-  private long connectedAtNanos;
   private long connectionId;
   private @Nullable PeerAddresses sentAddresses;
+  private final LayerReports layerReports = new LayerReports();
   private boolean hasSentMarkers;
+  private List<EpochKey> sentKeys = List.of();
 
   private long failedAtNanos;
-  private long failedAtEpoch;
+  private long reportedDelayNanos;
+  private long reportedOtherDelayNanos;
 
   /** Passes the request id of each {@link MarkerWitnessed} to {@code witnessListener}. */
   public Peer(
@@ -85,8 +91,7 @@ public final class Peer implements RepairSource {
     clock = platform.clock();
     stateReceivedAtNanos = clock.getMonotonicNanos();
     activeAtNanos = stateReceivedAtNanos;
-    failedAtNanos = stateReceivedAtNanos;
-    connectedAtNanos = stateReceivedAtNanos;
+    failedAtNanos = stateReceivedAtNanos - STATE_TIMEOUT_NANOS;
     connectionId = platform.random().nextLong();
     name = config.name();
     Endpoint endpoint = Endpoint.ofStandby(name, config.address());
@@ -111,11 +116,6 @@ public final class Peer implements RepairSource {
     return name;
   }
 
-  /** Returns the time since the last connection for {@link #sendState}, or else since the start. */
-  public long getConnectionAgeNanos() {
-    return clock.getMonotonicNanos() - connectedAtNanos;
-  }
-
   /** Returns a value that changes with each connection for {@link #sendState}, and each start. */
   public long getConnectionId() {
     return connectionId;
@@ -137,6 +137,16 @@ public final class Peer implements RepairSource {
     }
   }
 
+  /** Sends the keys that verify waits, because no agent of an ended timeline does. */
+  public void sendKeys(List<EpochKey> keys) {
+    if (!keys.equals(sentKeys) && stateDialer.isConnected()) {
+      keys.stream()
+          .filter(key -> !sentKeys.contains(key))
+          .forEach(key -> stateDialer.send(new ShareEpochKey(key)));
+      sentKeys = keys;
+    }
+  }
+
   /** Returns false if the connection is congested. */
   public boolean trySendRequest(WitnessMarker request) {
     boolean hasCapacity = stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES;
@@ -151,12 +161,15 @@ public final class Peer implements RepairSource {
       List<StoredCutRange> claims,
       long closedEpoch,
       boolean selfCatchingUp,
+      boolean selfSaturated,
       FloorProposal floor,
       ClockReading clockReading,
       Collection<Peer> peers) {
     if (stateDialer.getQueuedBytes() < MAX_QUEUED_STATE_BYTES) {
       NodeState state = durableState.getState();
       topologySender.sendIfNewer(durableState.getTopology(), stateDialer::send);
+      boolean omitsLayers =
+          !layerReports.tryStartReport(durableState.bases().size(), clock.getMonotonicNanos());
       stateDialer.send(
           new PeerState(
               state.timeline(),
@@ -166,15 +179,14 @@ public final class Peer implements RepairSource {
               state.watermark(),
               claims,
               state.peerWatermarks().getOrDefault(name, 0L),
-              durableState.listSequenceEnds(),
+              omitsLayers ? durableState.listDeltaEnds() : durableState.listSequenceEnds(),
+              omitsLayers,
               durableState.getRetention(),
               closedEpoch,
-              forwarder.getDelayNanos(),
-              peers.stream()
-                  .filter(other -> !other.equals(this))
-                  .mapToLong(other -> other.forwarder.getDelayNanos())
-                  .reduce(0, Math::max),
+              Math.min(forwarder.getDelayNanos(), FrameForwarder.MAX_QUEUEING_NANOS / 2),
+              findOtherPathDelayNanos(peers),
               selfCatchingUp,
+              selfSaturated,
               floor,
               clockReading));
     }
@@ -195,14 +207,21 @@ public final class Peer implements RepairSource {
     }
   }
 
+  /** Returns the sequences of {@code state}, with the last reported layers if it omits them. */
+  public List<SequenceEnd> listSequences(PeerState state) {
+    return layerReports.completeReport(state.sequences(), state.omitsLayers());
+  }
+
   public void acceptState(PeerState state) {
     long nowNanos = clock.getMonotonicNanos();
     catchingUp = state.catchingUp();
-    // A node reports that it is catching up only while cuts are saved without it.
-    if (isInactive()
-        || (hasFailed() && (catchingUp || state.watermark().epoch() == failedAtEpoch))) {
+    sharedDiskSaturated = state.sharedDiskSaturated();
+    savedEpoch = state.watermark().epoch();
+    reportedSequences = state.sequences();
+    reportedDelayNanos = state.forwardingDelayNanos();
+    reportedOtherDelayNanos = state.otherForwardingDelayNanos();
+    if (isInactive() || (hasFailed() && catchingUp)) {
       failedAtNanos = nowNanos;
-      failedAtEpoch = state.watermark().epoch();
     }
     stateReceivedAtNanos = nowNanos;
     activeAtNanos = nowNanos;
@@ -218,32 +237,62 @@ public final class Peer implements RepairSource {
     }
   }
 
-  private boolean isInactive() {
+  boolean isInactive() {
     return clock.getMonotonicNanos() - activeAtNanos > STATE_TIMEOUT_NANOS;
   }
 
-  /**
-   * Returns whether one of {@code peers} has failed, and forwarding to the other delays the next
-   * cut. See journal/direct-frames.md.
-   */
-  public static boolean isOverloadedByFailure(Collection<Peer> peers) {
-    return peers.stream()
-        .anyMatch(
-            peer ->
-                peers.stream().anyMatch(other -> !other.equals(peer) && other.hasFailed())
-                    && peer.isDelayedByForwarding());
+  long getQueueingNanos() {
+    return forwarder.getQueueingNanos();
   }
 
-  /** Forwarding competes with repair, so a shorter queue already delays a node that has failed. */
-  private boolean isDelayedByForwarding() {
-    return !isUnresponsive()
-        && (forwarder.isOverloaded()
-            || (hasFailed() && forwarder.getDelayNanos() > Repairer.TARGET_FORWARDING_DELAY_NANOS));
+  long getForwardingDelayNanos() {
+    return Math.min(forwarder.getDelayNanos(), FrameForwarder.MAX_QUEUEING_NANOS);
+  }
+
+  boolean isCatchingUp() {
+    return catchingUp;
+  }
+
+  /** Returns the epoch of the node's last reported durable watermark, or 0. */
+  long getSavedEpoch() {
+    return savedEpoch;
+  }
+
+  /** Returns the epoch of the newest delta in the node's last state, or 0. */
+  long findNewestEpoch() {
+    return reportedSequences.stream()
+        .filter(end -> !end.sequence().isBase())
+        .mapToLong(SequenceEnd::newestEpoch)
+        .reduce(0, Math::max);
+  }
+
+  boolean isSharedDiskSaturated() {
+    return sharedDiskSaturated;
   }
 
   /** Returns whether the node is inactive, or has not caught up since it last was. */
-  private boolean hasFailed() {
-    return isInactive() || clock.getMonotonicNanos() - failedAtNanos < FAILURE_EXPIRY_NANOS;
+  boolean hasFailed() {
+    return isInactive() || clock.getMonotonicNanos() - failedAtNanos < STATE_TIMEOUT_NANOS;
+  }
+
+  /** Returns the delay between this node and the other one of {@code peers}. */
+  long findOtherPathDelayNanos(Collection<Peer> peers) {
+    return peers.stream()
+        .filter(other -> !other.equals(this))
+        .mapToLong(Peer::getPathDelayNanos)
+        .reduce(0, Math::max);
+  }
+
+  /** Returns the delay between the two peers that this one has recently reported, or else 0. */
+  long getReportedOtherDelayNanos() {
+    return isUnresponsive() ? 0 : reportedOtherDelayNanos;
+  }
+
+  /** Returns the delay of the slower direction. An overdue state counts as a delay. */
+  private long getPathDelayNanos() {
+    return Math.max(
+        Math.max(forwarder.getDelayNanos(), reportedDelayNanos),
+        clock.getMonotonicNanos() - activeAtNanos - STATE_INTERVAL_NANOS);
   }
 
   /** Returns whether no state was accepted for {@code STATE_TIMEOUT_NANOS}. */
@@ -251,19 +300,11 @@ public final class Peer implements RepairSource {
     return clock.getMonotonicNanos() - stateReceivedAtNanos > STATE_TIMEOUT_NANOS;
   }
 
-  /**
-   * Forwards {@code frame} to {@code peers}. While frames queue for a peer that cuts wait for, one
-   * that is catching up is left to fetch it later.
-   */
-  public static void forwardFrame(Frame frame, Collection<Peer> peers) {
-    boolean saturated =
-        peers.stream()
-            .anyMatch(
-                peer -> !peer.catchingUp && peer.forwarder.getQueueingNanos() > SATURATION_NANOS);
-    for (Peer peer : peers) {
-      if (!peer.catchingUp || !saturated) {
-        peer.forwarder.forwardFrame(frame);
-      }
+  void forwardFrame(Frame frame) {
+    forwarder.forwardFrame(frame);
+    // An inactive peer may still receive, but no frame waits for it.
+    if (isInactive()) {
+      forwarder.clearQueue();
     }
   }
 
@@ -283,10 +324,10 @@ public final class Peer implements RepairSource {
   private final class StateListener implements Dialer.Listener {
     @Override
     public void onConnected() {
-      connectedAtNanos = clock.getMonotonicNanos();
       connectionId++;
       sentAddresses = null;
       hasSentMarkers = false;
+      sentKeys = List.of();
       topologySender.resetSentTopology();
     }
 

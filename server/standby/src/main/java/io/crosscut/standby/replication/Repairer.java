@@ -15,6 +15,8 @@ import io.crosscut.protocol.message.ShippingProtocol.Frame;
 import io.crosscut.protocol.message.ShippingProtocol.Inventory;
 import io.crosscut.standby.compaction.DiskBudget;
 import io.crosscut.standby.compaction.ExpiryRules;
+import io.crosscut.standby.compaction.PeerLayers;
+import io.crosscut.standby.compaction.PeerView;
 import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.store.DurableState;
 import io.crosscut.standby.store.SequenceSnapshot;
@@ -44,11 +46,11 @@ public final class Repairer {
   /** A node without space sends no request, so an older reply can precede the damage. */
   private static final long EMPTY_REPLY_LIFETIME_NANOS = SECONDS.toNanos(3);
 
-  /** If no cut was saved for this long, the next one may be waiting for this node's repair. */
-  private static final long STALLED_SAVING_NANOS = MILLISECONDS.toNanos(250);
+  /** Leaves repair a share of a saturated network. */
+  private static final long MAX_PAUSE_NANOS = MILLISECONDS.toNanos(250);
 
   /** Forwarding that takes longer shows a saturated network. */
-  static final long TARGET_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(25);
+  private static final long TARGET_FORWARDING_DELAY_NANOS = MILLISECONDS.toNanos(25);
 
   private static final int MAX_BUSY_STRIPE_COUNT = 16;
 
@@ -111,6 +113,7 @@ public final class Repairer {
   private final DiskBudget budget;
   private final Map<String, PeerProgress> peers = new TreeMap<>();
   private final Map<SequenceId, SequenceRepair> repairs = new LinkedHashMap<>();
+  private final PeerLayers peerLayers = new PeerLayers();
   private Set<SequenceId> lostBases = Set.of();
   private long repairedBytes;
   private long storingBytes;
@@ -132,10 +135,9 @@ public final class Repairer {
     return repairedBytes;
   }
 
-  /** Returns whether cuts are being saved without this node, which lacks overdue deltas of them. */
+  /** Returns whether this node lacks overdue deltas of saved cuts. */
   public boolean isCatchingUp() {
-    return writer.getCutSaver().getNanosSinceSavedCut() < STALLED_SAVING_NANOS
-        && isBehindBothPeers(this::isAssigned);
+    return isBehind(this::isAssigned);
   }
 
   /**
@@ -143,7 +145,7 @@ public final class Repairer {
    * missing delta or part from which {@code base} could be built.
    */
   public boolean hasExhaustedPeers(SequenceId base) {
-    if (peers.values().stream().filter(progress -> progress.peer() instanceof Peer).count() < 2) {
+    if (!hasBothPeers()) {
       return false;
     }
     return repairs.entrySet().stream()
@@ -169,6 +171,11 @@ public final class Repairer {
         .count();
   }
 
+  /** See {@link PeerLayers#listLayers}. */
+  public Map<SequenceId, Map<SequenceId, Long>> listPeerLayers() {
+    return peerLayers.listLayers(clock.getMonotonicNanos());
+  }
+
   /** Sets the bases of held cuts whose input is no longer worth fetching. */
   public void setLostBases(Set<SequenceId> bases) {
     lostBases = bases;
@@ -179,19 +186,23 @@ public final class Repairer {
     return writer.getDurableState().view().getShare(sequence).assignedEpochs().contains(savedEpoch);
   }
 
-  private boolean isBehindBothPeers(Predicate<SequenceId> isRelevant) {
+  private boolean hasBothPeers() {
+    return peers.values().stream().filter(progress -> progress.peer() instanceof Peer).count() > 1;
+  }
+
+  private boolean isBehind(Predicate<SequenceId> isRelevant) {
     long savedEpoch = writer.getDurableState().getWatermark().epoch();
-    return peers.values().stream().filter(progress -> progress.peer() instanceof Peer).count() > 1
-        && repairs.entrySet().stream()
-            .anyMatch(
-                entry ->
-                    isRelevant.test(entry.getKey())
-                        && writer.getDurableState().getCompleteThrough(entry.getKey())
-                            < Math.min(entry.getValue().overdueThroughEpoch, savedEpoch));
+    return repairs.entrySet().stream()
+        .anyMatch(
+            entry ->
+                isRelevant.test(entry.getKey())
+                    && writer.getDurableState().getCompleteThrough(entry.getKey())
+                        < Math.min(entry.getValue().overdueThroughEpoch, savedEpoch));
   }
 
   public void updateSource(
       RepairSource peer, List<SequenceEnd> sequences, long delayNanos, long otherDelayNanos) {
+    peerLayers.addReport(peer.getName(), sequences, clock.getMonotonicNanos());
     peers.put(
         peer.getName(),
         new PeerProgress(peer, sequences, delayNanos, otherDelayNanos, clock.getMonotonicNanos()));
@@ -253,11 +264,11 @@ public final class Repairer {
 
   /** Bounds the share of repair in an overloaded group (rule 8), also while saving stalls. */
   private long computePauseNanos() {
-    return isBehindBothPeers(sequence -> !sequence.isBase())
+    return hasBothPeers() && isBehind(sequence -> !sequence.isBase())
         ? Math.clamp(
             RepairRequest.STRIPE_COUNT * (peerPairDelayNanos - TARGET_FORWARDING_DELAY_NANOS),
             0,
-            STALLED_SAVING_NANOS)
+            MAX_PAUSE_NANOS)
         : 0;
   }
 
@@ -272,6 +283,7 @@ public final class Repairer {
     Stream.concat(
             peers.values().stream().flatMap(peer -> peer.sequences().stream()),
             durableState.listSequenceEnds().stream())
+        .filter(end -> !durableState.getSequence(end.sequence()).isCompleteBase())
         .forEach(end -> newestEpochs.merge(end.sequence(), end.newestEpoch(), Math::max));
     peerPairDelayNanos =
         peers.values().stream().mapToLong(PeerProgress::otherDelayNanos).reduce(0, Math::max);
@@ -279,23 +291,29 @@ public final class Repairer {
         peers.values().stream().mapToLong(peer -> peer.forwardingDelayNanos()).reduce(0, Math::max);
     long overdueNanos = MIN_OVERDUE_NANOS + forwardingDelayNanos * 5 / 4;
     repairs.keySet().retainAll(newestEpochs.keySet());
-    newestEpochs.forEach(
-        (sequence, newestEpoch) -> {
-          SequenceRepair repair =
-              repairs.computeIfAbsent(
-                  sequence, _ -> new SequenceRepair(new OverdueTracker(writer, sequence)));
-          repair.overdueThroughEpoch =
-              repair.tracker.updateOverdueEpoch(newestEpoch, nowNanos, overdueNanos);
-          long completeThrough = durableState.getCompleteThrough(sequence);
-          if (completeThrough < repair.overdueThroughEpoch) {
-            repair.overdueThroughEpoch =
-                Math.min(
-                    repair.overdueThroughEpoch,
-                    new ExpiryRules(durableState, Map.of(), lostBases)
-                        .findLastNeededEpoch(sequence));
-            startIdleStripes(sequence, repair, completeThrough);
-          }
-        });
+    ExpiryRules rules = null;
+    for (Map.Entry<SequenceId, Long> end : newestEpochs.entrySet()) {
+      SequenceId sequence = end.getKey();
+      SequenceRepair repair =
+          repairs.computeIfAbsent(
+              sequence, _ -> new SequenceRepair(new OverdueTracker(writer, sequence)));
+      repair.overdueThroughEpoch =
+          repair.tracker.updateOverdueEpoch(end.getValue(), nowNanos, overdueNanos);
+      long completeThrough = durableState.getCompleteThrough(sequence);
+      if (completeThrough < repair.overdueThroughEpoch) {
+        rules = rules == null ? createRules(durableState) : rules;
+        repair.overdueThroughEpoch =
+            Math.min(repair.overdueThroughEpoch, rules.findLastNeededEpoch(sequence));
+        startIdleStripes(sequence, repair, completeThrough);
+      }
+    }
+  }
+
+  private ExpiryRules createRules(DurableState durableState) {
+    return new ExpiryRules(
+        durableState,
+        new PeerView(Map.of(), listPeerLayers(), budget.getSpareBytes(), budget.isShortOfSpace()),
+        lostBases);
   }
 
   private void startIdleStripes(SequenceId sequence, SequenceRepair repair, long completeThrough) {
@@ -324,7 +342,8 @@ public final class Repairer {
     Inventory inventory = writer.getDurableState().getSequence(sequence).inventory();
     long throughEpoch = Math.min(repair.overdueThroughEpoch, findLastFittingEpoch(sequence));
     RepairRequest request = new RepairRequest(sequence, inventory, throughEpoch, stripe.index);
-    if (hasRequestCapacity(repair)
+    if (!writer.isPaused(sequence)
+        && hasRequestCapacity(repair)
         && inventory.getCompleteThrough() < throughEpoch
         && peer.tryRequestRepair(request)) {
       stripe.sentRequest = new SentRequest(peer, request, clock.getMonotonicNanos());

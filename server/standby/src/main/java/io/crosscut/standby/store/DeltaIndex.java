@@ -13,10 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The log positions of a store's delta entries, 8 bytes for each. It is synced only for a
@@ -28,13 +28,16 @@ final class DeltaIndex implements Closeable {
   private static final long SLOTS_PER_FILE = 1 << 16;
   private static final Pattern FILE_NAME = Pattern.compile("(.+)\\.(\\d{1,18})");
 
-  private record ReadFile(SequenceId sequence, long number, DiskFile file) {}
+  /** The checks of dependencies alternate between the sources of a group. */
+  private static final int MAX_READ_FILE_COUNT = 16;
+
+  private record FileKey(SequenceId sequence, long number) {}
 
   private final Disk disk;
   private final Path directory;
   private final Map<Path, DiskFile> openFiles = new LinkedHashMap<>();
   private final NavigableSet<Path> unsyncedPaths = new ConcurrentSkipListSet<>();
-  private @Nullable ReadFile readFile;
+  private final SequencedMap<FileKey, DiskFile> readFiles = new LinkedHashMap<>();
   private boolean bypassesReadCache;
 
   DeltaIndex(Disk disk, Path storeDirectory) {
@@ -63,28 +66,28 @@ final class DeltaIndex implements Closeable {
     bypassesReadCache = true;
   }
 
-  /** Keeps the file open until {@link #close}, or until another is read. */
+  /** Keeps the file open until {@link #close}, or until many others are read. */
   long readPosition(SequenceId sequence, long epoch) throws IOException {
-    if (readFile == null
-        || readFile.number() != epoch / SLOTS_PER_FILE
-        || !readFile.sequence().equals(sequence)) {
-      closeReadFile();
-      readFile =
-          new ReadFile(
-              sequence, epoch / SLOTS_PER_FILE, disk.openForReading(getPath(sequence, epoch)));
+    FileKey key = new FileKey(sequence, epoch / SLOTS_PER_FILE);
+    DiskFile file = readFiles.get(key);
+    if (file == null) {
+      if (readFiles.size() == MAX_READ_FILE_COUNT) {
+        readFiles.pollFirstEntry().getValue().close();
+      }
+      file = disk.openForReading(getPath(sequence, epoch));
+      readFiles.put(key, file);
       if (bypassesReadCache) {
-        readFile.file().bypassReadCache(0);
+        file.bypassReadCache(0);
       }
     }
     ByteBuffer slot = ByteBuffer.allocate(Long.BYTES);
-    readFile.file().read(slot, getSlotOffset(epoch));
+    file.read(slot, getSlotOffset(epoch));
     return slot.getLong(0);
   }
 
-  private void closeReadFile() throws IOException {
-    if (readFile != null) {
-      readFile.file().close();
-      readFile = null;
+  private void closeReadFiles() throws IOException {
+    while (!readFiles.isEmpty()) {
+      readFiles.pollFirstEntry().getValue().close();
     }
   }
 
@@ -136,6 +139,6 @@ final class DeltaIndex implements Closeable {
       file.close();
     }
     openFiles.clear();
-    closeReadFile();
+    closeReadFiles();
   }
 }

@@ -1,5 +1,7 @@
 package io.crosscut.standby.store;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.LostCuts;
@@ -15,23 +17,36 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Everything that a standby has durably at one instant, and the cuts that it stores (rule 9). */
+/**
+ * Everything that a standby has durably at one instant, and the cuts that it stores (rule 9).
+ *
+ * @param bases the store of each layer, complete or not
+ */
 public record DurableState(
-    StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, GroupView view) {
+    StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, GroupView view, LayerIndex layers) {
   public DurableState(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, int group) {
     this(deltas, bases, new GroupView(deltas.topology(), group));
   }
 
-  public DurableState updateDeltas(StoreSnapshot newDeltas) {
-    return new DurableState(newDeltas, bases, view.updateTopology(newDeltas.topology()));
+  public DurableState(StoreSnapshot deltas, Map<SequenceId, StoreSnapshot> bases, GroupView view) {
+    this(deltas, bases, view, new LayerIndex(bases, view));
   }
 
+  public DurableState updateDeltas(StoreSnapshot newDeltas) {
+    GroupView newView = view.updateTopology(newDeltas.topology());
+    return newView.equals(view)
+        ? new DurableState(newDeltas, bases, view, layers)
+        : new DurableState(newDeltas, bases, newView);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The map is replaced whenever it changes.
   public DurableState updateBases(Map<SequenceId, StoreSnapshot> newBases) {
-    return new DurableState(deltas, newBases, view);
+    return newBases == bases ? this : new DurableState(deltas, newBases, view);
   }
 
   public NodeState getState() {
@@ -66,23 +81,50 @@ public record DurableState(
 
   /** Returns the delta sequence of every generation of which anything is stored. */
   public List<SequenceId> listGenerations() {
-    return listSequences().stream().map(SequenceId::getDeltas).distinct().toList();
+    return Stream.concat(layers.listGenerations().stream(), deltas.sequences().keySet().stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the epochs of the complete bases of {@code generation}. */
   public NavigableSet<Long> listBaseEpochs(SequenceId generation) {
-    NavigableSet<Long> epochs = new TreeSet<>();
-    for (SequenceId base : bases.keySet()) {
-      if (base.getDeltas().equals(generation) && getSequence(base).isCompleteBase()) {
-        epochs.add(base.baseEpoch());
-      }
-    }
-    return epochs;
+    return layers.getChains(generation).listEpochs();
+  }
+
+  /** Returns the layers of the base at {@code epoch}, oldest first; none if there is no base. */
+  public List<SequenceId> listChain(SequenceId generation, long epoch) {
+    return layers.getChains(generation).listChain(epoch);
+  }
+
+  /** Returns the last of {@link #listChain}, or else the name of a full layer at {@code epoch}. */
+  public SequenceId findLastLayer(SequenceId generation, long epoch) {
+    return requireNonNullElse(
+        layers.getChains(generation).findLastLayer(epoch), generation.getBaseAt(epoch));
+  }
+
+  /** Returns the size of {@link #listChain}. */
+  public long getChainBytes(SequenceId generation, long epoch) {
+    return listChain(generation, epoch).stream().mapToLong(this::getBaseBytes).sum();
+  }
+
+  /** Returns the layers of the held and leased cuts below the floor. */
+  public Set<SequenceId> listProtectedLayers(SequenceId generation) {
+    return layers
+        .getChains(generation)
+        .listLayers(getRetention().listBaseEpochs().headSet(getRetention().floorEpoch()));
+  }
+
+  /** Returns whether {@code layer} is in the base at the floor, or of a restorable cut below it. */
+  public boolean isInRestorableBase(SequenceId layer) {
+    return layers
+        .getChains(layer.getDeltas())
+        .listLayers(getRetention().listBaseEpochs())
+        .contains(layer);
   }
 
   /** Returns the epochs from whose state deltas can be applied, the empty state included. */
   public NavigableSet<Long> listStartEpochs(SequenceId generation) {
-    NavigableSet<Long> epochs = listBaseEpochs(generation);
+    NavigableSet<Long> epochs = new TreeSet<>(listBaseEpochs(generation));
     if (view.getShare(generation).startsEmpty()) {
       epochs.add(generation.generation() - 1);
     }
@@ -106,7 +148,13 @@ public record DurableState(
 
   private IntervalSet getReproducibleEpochs(SequenceId generation) {
     IntervalSet reproducible = IntervalSet.EMPTY;
+    long expiredThrough = getSequence(generation).expiredThrough();
+    Set<Long> protectedEpochs = getRetention().listBaseEpochs();
     for (long start : listStartEpochs(generation)) {
+      if (start < expiredThrough && !protectedEpochs.contains(start)) {
+        // The end of an inner layer is an expired cut.
+        continue;
+      }
       reproducible =
           reproducible.unite(
               IntervalSet.ofRange(start, getSequence(generation).findChainEnd(start)));
@@ -170,9 +218,9 @@ public record DurableState(
       }
     }
     // A node that was rebuilt after the last delta had expired has only a base.
-    for (SequenceId base : bases.keySet()) {
-      if (source.hasIdentity(base.timeline(), base.source())) {
-        newest = newest.getMaximum(getSequence(base).foldedMarker());
+    for (Map.Entry<SequenceId, NewestMarker> entry : layers.getFoldedMarkers().entrySet()) {
+      if (source.hasIdentity(entry.getKey().timeline(), entry.getKey().source())) {
+        newest = newest.getMaximum(entry.getValue());
       }
     }
     return newest;
@@ -231,9 +279,20 @@ public record DurableState(
   }
 
   public List<SequenceEnd> listSequenceEnds() {
-    return listSequences().stream()
-        .map(sequence -> new SequenceEnd(sequence, getSequence(sequence).newestMarker().epoch()))
-        .toList();
+    return listSequences().stream().map(this::createSequenceEnd).toList();
+  }
+
+  /** Acts like {@link #listSequenceEnds} without the layers. */
+  public List<SequenceEnd> listDeltaEnds() {
+    return deltas.sequences().keySet().stream().map(this::createSequenceEnd).toList();
+  }
+
+  private SequenceEnd createSequenceEnd(SequenceId sequence) {
+    SequenceSnapshot content = getSequence(sequence);
+    return new SequenceEnd(
+        sequence,
+        content.newestMarker().epoch(),
+        content.isCompleteBase() ? getBaseBytes(sequence) : 0);
   }
 
   /** Returns 0 if {@code base} is not stored. */
@@ -243,11 +302,7 @@ public record DurableState(
   }
 
   public long getBaseBytes() {
-    long byteCount = 0;
-    for (StoreSnapshot base : bases.values()) {
-      byteCount += base.byteCount();
-    }
-    return byteCount;
+    return layers.getByteCount();
   }
 
   private IntervalSet getAssignedCuts() {

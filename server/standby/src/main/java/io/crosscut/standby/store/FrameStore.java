@@ -64,6 +64,7 @@ public final class FrameStore implements Closeable {
   private final CheckpointFile checkpointFile;
   private final LogRegions regions;
   private final RecordLog log;
+  private final RecentEntries recentEntries = new RecentEntries();
   private final AtomicBoolean isPositionSyncPending = new AtomicBoolean();
   private boolean hasRefusedManifest;
   private byte[] entryBuffer = new byte[0];
@@ -166,6 +167,10 @@ public final class FrameStore implements Closeable {
   /** Returns the end of the log, which grows with every entry. */
   public long getEndPosition() {
     return log.getEndPosition();
+  }
+
+  public RecentEntries getRecentEntries() {
+    return recentEntries;
   }
 
   public RepairPlan planRepair(RepairRequest request) {
@@ -336,7 +341,14 @@ public final class FrameStore implements Closeable {
       recovered.startSegment();
     }
     if (!damage.isEmpty() || (isCheckpointMissing && recovered.getStartPosition() > 0)) {
-      state = new NodeState(state.timeline(), state.watermark(), true, state.peerWatermarks());
+      state =
+          new NodeState(
+              state.timeline(),
+              state.watermark(),
+              true,
+              state.peerWatermarks(),
+              false,
+              state.peerExtraIntervalCounts());
     }
     return recovered;
   }
@@ -348,7 +360,9 @@ public final class FrameStore implements Closeable {
       entryBuffer = new byte[length];
     }
     value.copyTo(ByteBuffer.wrap(entryBuffer));
-    applyEntry(entry, log.append(entryBuffer, 0, length));
+    long position = log.append(entryBuffer, 0, length);
+    recentEntries.offerEntry(position, entry, length);
+    applyEntry(entry, position);
   }
 
   private void applyEntry(StoreEntry entry, long position) throws IOException {

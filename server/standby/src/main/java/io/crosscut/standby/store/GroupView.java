@@ -81,12 +81,19 @@ public final class GroupView {
    * Returns the first cut after {@code savedEpoch} that needs only the sources' newest generations.
    */
   public long findNextCutEpoch(long savedEpoch) {
-    return Math.max(savedEpoch + 1, Math.max(newestSeedEpoch, timelineFirstEpoch));
+    long epoch = Math.max(savedEpoch + 1, Math.max(newestSeedEpoch, timelineFirstEpoch));
+    long unskippedEpoch = topology.getSkippedCuts().findFirstAbsent(epoch);
+    return unskippedEpoch > Topology.MAX_EPOCH ? epoch : unskippedEpoch;
   }
 
-  /** Returns whether a timeline or a seeded generation starts with cut {@code epoch}. */
+  /**
+   * Returns whether a timeline or a seeded generation starts with cut {@code epoch}, or the
+   * topology skips its predecessor.
+   */
   public boolean canFollowGap(long epoch) {
-    return epoch == timelineFirstEpoch || seedEpochs.contains(epoch);
+    return epoch == timelineFirstEpoch
+        || seedEpochs.contains(epoch)
+        || topology.getSkippedCuts().contains(epoch - 1);
   }
 
   public Share getShare(SequenceId generation) {

@@ -32,7 +32,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -50,12 +49,9 @@ public final class StoreReader implements Closeable {
 
   private record StoreFiles(LogReader log, DeltaIndex index) {}
 
-  private record DeltaKey(SequenceId sequence, long epoch) {}
+  /** Each layer is a store, and a restore can read thousands. */
+  private static final int MAX_OPEN_STORE_COUNT = 64;
 
-  private record DeltaSummary(Marker marker, CommitIndex index) {}
-
-  private static final int MIN_LARGE_DELTA_BLOBS = 8192;
-  private static final int MAX_LARGE_DELTA_COUNT = 16;
   private static final long MAX_SCAN_BYTES = 1L << 30;
 
   /** An upper bound of what a log entry adds to the payload of its frame. */
@@ -70,9 +66,9 @@ public final class StoreReader implements Closeable {
   /** A large delta is read in many requests. */
   private final Map<SequenceId, DeltaEntry> lastEntries = new HashMap<>();
 
-  /** Decoding the delta of a long outage for each proof check would exceed that check's timeout. */
-  private final SequencedMap<DeltaKey, DeltaSummary> largeDeltas = new LinkedHashMap<>();
+  private final DeltaSummaries summaries = new DeltaSummaries();
 
+  private RecentEntries recentEntries = new RecentEntries();
   private boolean bypassesCache;
   private final AtomicLong checkedBytes = new AtomicLong();
 
@@ -91,25 +87,17 @@ public final class StoreReader implements Closeable {
     bypassesCache = true;
   }
 
+  /** Takes what it can of deltas from {@code entries}, and so does not notice damage to those. */
+  public void useRecentEntries(RecentEntries entries) {
+    recentEntries = entries;
+  }
+
   public Delta readDelta(SequenceId sequence, long epoch) throws IOException {
     return readDeltaEntry(sequence, epoch).delta();
   }
 
   public CommitIndex readCommitIndex(SequenceId sequence, long epoch) throws IOException {
-    DeltaKey key = new DeltaKey(sequence, epoch);
-    DeltaSummary cached = largeDeltas.get(key);
-    if (cached != null) {
-      return cached.index();
-    }
-    DeltaManifest manifest = readDelta(sequence, epoch).manifest();
-    CommitIndex index = DeltaManifest.decodeIndex(readManifestFrame(sequence, epoch));
-    if (manifest.blobs().size() >= MIN_LARGE_DELTA_BLOBS) {
-      largeDeltas.put(key, new DeltaSummary(manifest.markerEntry().marker(), index));
-      if (largeDeltas.size() > MAX_LARGE_DELTA_COUNT) {
-        largeDeltas.pollFirstEntry();
-      }
-    }
-    return index;
+    return readSummary(sequence, epoch).index();
   }
 
   /** Returns the index of delta {@code epoch} that has {@code position}, if any of them does. */
@@ -130,16 +118,21 @@ public final class StoreReader implements Closeable {
   }
 
   public Marker readMarker(SequenceId sequence, long epoch) throws IOException {
-    DeltaSummary cached = largeDeltas.get(new DeltaKey(sequence, epoch));
-    if (cached != null) {
-      return cached.marker();
+    return readSummary(sequence, epoch).marker();
+  }
+
+  private DeltaSummaries.Summary readSummary(SequenceId sequence, long epoch) throws IOException {
+    long position = readPosition(sequence, epoch);
+    DeltaSummaries.Summary summary = summaries.findSummary(sequence, position);
+    if (summary == null || summary.marker().epoch() != epoch) {
+      DeltaManifest manifest = readDeltaEntryAt(sequence, epoch, position).delta().manifest();
+      summary =
+          new DeltaSummaries.Summary(
+              manifest.markerEntry().marker(),
+              DeltaManifest.decodeIndex(readManifestFrame(sequence, epoch)));
+      summaries.addSummary(sequence, position, summary);
     }
-    DeltaManifest manifest = readDelta(sequence, epoch).manifest();
-    if (manifest.blobs().size() >= MIN_LARGE_DELTA_BLOBS) {
-      // Fills the cache.
-      var _ = readCommitIndex(sequence, epoch);
-    }
-    return manifest.markerEntry().marker();
+    return summary;
   }
 
   /** Returns the dependencies of a delta, which are incomplete if it has an untracked write. */
@@ -310,7 +303,11 @@ public final class StoreReader implements Closeable {
     if (last != null && last.delta().manifest().getEpoch() == epoch) {
       return last;
     }
-    long position = readPosition(sequence, epoch);
+    return readDeltaEntryAt(sequence, epoch, readPosition(sequence, epoch));
+  }
+
+  private DeltaEntry readDeltaEntryAt(SequenceId sequence, long epoch, long position)
+      throws IOException {
     if (readEntry(sequence, position) instanceof DeltaEntry entry
         && entry.sequence().equals(sequence)
         && entry.delta().manifest().getEpoch() == epoch) {
@@ -339,19 +336,23 @@ public final class StoreReader implements Closeable {
     // One more copy saves a round trip to the device.
     int expectedBytes =
         Math.clamp(set.payloadSizes()[index], 0, 2 * Frames.TARGET_BYTES) + FRAME_OVERHEAD_BYTES;
-    return decodeFrame(sequence, getFiles(sequence).log().readEntry(position, expectedBytes));
+    return requireFrame(
+        sequence,
+        position,
+        StoreEntry.decode(getFiles(sequence).log().readEntry(position, expectedBytes).body()));
   }
 
   private Frame readFrame(SequenceId sequence, long position) throws IOException {
-    return decodeFrame(sequence, getFiles(sequence).log().readEntry(position));
+    return requireFrame(sequence, position, readEntry(sequence, position));
   }
 
-  private static Frame decodeFrame(SequenceId sequence, LogReader.Entry entry) throws IOException {
-    if (StoreEntry.decode(entry.body()) instanceof FrameEntry(Frame frame)) {
+  private static Frame requireFrame(SequenceId sequence, long position, StoreEntry entry)
+      throws IOException {
+    if (entry instanceof FrameEntry(Frame frame)) {
       return frame;
     }
     throw new CorruptDataException(
-        "the log of " + sequence + " has no frame at position " + entry.position());
+        "the log of " + sequence + " has no frame at position " + position);
   }
 
   private long readPosition(SequenceId sequence, long epoch) throws IOException {
@@ -359,12 +360,19 @@ public final class StoreReader implements Closeable {
   }
 
   private StoreEntry readEntry(SequenceId sequence, long position) throws IOException {
-    return StoreEntry.decode(getFiles(sequence).log().readEntry(position).body());
+    StoreEntry recent = sequence.isBase() ? null : recentEntries.findEntry(position);
+    return recent != null
+        ? recent
+        : StoreEntry.decode(getFiles(sequence).log().readEntry(position).body());
   }
 
-  private StoreFiles getFiles(SequenceId sequence) {
+  private StoreFiles getFiles(SequenceId sequence) throws IOException {
+    Path storeDirectory = storeLocator.apply(sequence);
+    if (stores.size() >= MAX_OPEN_STORE_COUNT && !stores.containsKey(storeDirectory)) {
+      close();
+    }
     return stores.computeIfAbsent(
-        storeLocator.apply(sequence), directory -> createFiles(directory, sequence.isBase()));
+        storeDirectory, directory -> createFiles(directory, sequence.isBase()));
   }
 
   private StoreFiles createFiles(Path storeDirectory, boolean isBase) {
@@ -387,6 +395,6 @@ public final class StoreReader implements Closeable {
     }
     stores.clear();
     lastEntries.clear();
-    largeDeltas.clear();
+    summaries.clear();
   }
 }

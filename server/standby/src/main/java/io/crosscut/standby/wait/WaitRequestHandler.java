@@ -35,9 +35,6 @@ final class WaitRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
           Pattern.quote(WaitResult.PATH + WaitResult.TOKEN_QUERY)
               + "([^&]*)(?:&token_age_ms=\\d+)?");
 
-  /** No token is shorter. It bounds the number of lines, and so the response. */
-  private static final int MIN_LINE_BYTES = 60;
-
   private final TokenWaiter waiter;
   private boolean hasOpenRequest;
 
@@ -94,7 +91,8 @@ final class WaitRequestHandler extends SimpleChannelInboundHandler<FullHttpReque
     }
     if (request.method().equals(HttpMethod.POST) && request.uri().equals(WaitResult.PATH)) {
       List<String> tokens = request.content().toString(UTF_8).lines().toList();
-      if (!tokens.isEmpty() && tokens.size() <= WaitResult.MAX_BATCH_BYTES / MIN_LINE_BYTES) {
+      if (!tokens.isEmpty()
+          && tokens.size() <= WaitResult.MAX_BATCH_BYTES / WaitResult.MIN_LINE_BYTES) {
         return waiter
             .pollTokens(tokens, WaitResult.POLL_DURATION)
             .thenApply(

@@ -40,7 +40,10 @@ final class CatalogUpgradeTest {
           new TreeMap<>(),
           List.of(PROMOTION),
           null,
-          List.of());
+          List.of(),
+          0,
+          null,
+          null);
 
   @Test
   void promotionInASnapshotKeepsTheRetentionVersion() throws IOException {

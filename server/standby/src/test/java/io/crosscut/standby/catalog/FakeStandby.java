@@ -52,6 +52,11 @@ final class FakeStandby implements CatalogHost {
     }
   }
 
+  void announceWatermark(Watermark announced) {
+    mergeWatermark(announced);
+    announcedEpoch = announced.epoch();
+  }
+
   private void mergeWatermark(Watermark other) {
     if (other.timeline() >= timeline) {
       timeline = other.timeline();
@@ -92,6 +97,11 @@ final class FakeStandby implements CatalogHost {
   @Override
   public long findClosedEpoch() {
     return Topology.MAX_EPOCH;
+  }
+
+  @Override
+  public IntervalSet getLostEpochs() {
+    return IntervalSet.EMPTY;
   }
 
   @Override

@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.admin.decision.DecisionSession.PromotionRequest;
 import io.crosscut.admin.decision.SealEvidence;
 import io.crosscut.admin.decision.SealRequester;
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.Watermark;
 import io.crosscut.simulation.Simulation;
 import io.crosscut.standby.catalog.SimulatedCatalog.Operator;
 import java.time.Duration;
@@ -103,6 +105,49 @@ class PromotionTest {
     assertThat(Duration.ofNanos(simulation.getNowNanos() - lostAtNanos))
         .as("simulated time")
         .isLessThan(ofSeconds(3));
+  }
+
+  private CompletableFuture<Promotion> startRewind(long epoch) {
+    return catalog
+        .startOperator()
+        .startCall(
+            session ->
+                session.promoteTimeline(
+                    new PromotionRequest(
+                        2,
+                        new UUID(0, 1),
+                        "rewind",
+                        null,
+                        TIMEOUT,
+                        IntervalSet.EMPTY,
+                        null,
+                        epoch)));
+  }
+
+  @Test
+  void cutOfARewindExpiresOnlyAfterItsTimelineHasACut() {
+    startCatalog(1);
+    long epoch = catalog.getAnnouncedEpoch() - 5;
+    long finalEpoch = catalog.awaitResult(startRewind(epoch)).finalWatermark().epoch();
+    catalog.runUntilFloorReaches(epoch + 1, TIMEOUT);
+    simulation.runFor(DecisionProtocol.LEASE_DURATION.multipliedBy(2));
+    assertThat(catalog.getRetention().isOnStandbys(epoch)).isTrue();
+
+    Watermark continued = new Watermark(2, IntervalSet.ofRange(1, finalEpoch + 1), null);
+    catalog.standbys.values().forEach(standby -> standby.adoptWatermark(continued, () -> {}));
+    simulation.runUntil(
+        "the cut has expired", () -> !catalog.getRetention().isOnStandbys(epoch), TIMEOUT);
+  }
+
+  @Test
+  void rewindToAnExpiredCutIsNotCommitted() {
+    startCatalog(1);
+    catalog.runUntilFloorReaches(2, TIMEOUT);
+    assertThatThrownBy(() -> catalog.awaitResult(startRewind(1)))
+        .hasMessageContaining("cut 1 has expired");
+
+    long epoch = catalog.getAnnouncedEpoch() - 1;
+    assertThat(catalog.awaitResult(startRewind(epoch)).getEpoch()).isEqualTo(epoch);
   }
 
   @Test

@@ -9,7 +9,7 @@ import io.crosscut.platform.Message;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
-import io.crosscut.protocol.message.DecisionProtocol;
+import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
 import io.crosscut.protocol.message.NodeVersion;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
@@ -191,8 +191,8 @@ final class SimulatedCatalog {
 
       @Override
       public void onMessage(Message message) {
-        if (message instanceof DecisionProtocol decision) {
-          service.handleOperatorMessage(decision, connection);
+        if (message instanceof DecisionRequest request) {
+          service.executeRequest(request, connection, _ -> {});
         } else {
           peerSession = peerSession.or(() -> service.openPeerSession(peer.name(), connection));
           peerSession.orElseThrow().onMessage(message);

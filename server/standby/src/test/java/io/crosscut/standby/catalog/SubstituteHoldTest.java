@@ -51,6 +51,9 @@ final class SubstituteHoldTest {
             new TreeMap<>(),
             List.of(),
             null,
+            null,
+            0,
+            null,
             null);
 
     assertThat(AutomaticHolds.findBreakHold(state, host, 0))

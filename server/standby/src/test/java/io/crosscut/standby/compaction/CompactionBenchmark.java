@@ -139,11 +139,20 @@ final class CompactionBenchmark {
 
   private void buildBases(long epoch) throws IOException {
     for (SequenceId sequence : loads.keySet()) {
+      DurableState durableState =
+          new DurableState(
+              deltas.createSnapshot(), bases.createSnapshots(), ClusterConfig.CATALOG_GROUP);
+      LayerSelector.Selection selection =
+          LayeredStore.selectLayer(
+              sequence.getBaseAt(epoch),
+              durableState,
+              LayeredStore.AMPLE_SPACE,
+              new StoreReader(disk, layout));
       try (BaseBuilder builder =
           new BaseBuilder(
-              sequence.getBaseAt(epoch),
-              new DurableState(
-                  deltas.createSnapshot(), bases.createSnapshots(), ClusterConfig.CATALOG_GROUP),
+              selection.layer(),
+              selection.lowerSamples(),
+              durableState,
               new StoreReader(disk, layout),
               new MutationSorter(
                   disk, layout.getScratchDirectory(), MutationSorter.DEFAULT_RUN_BYTES, _ -> {}))) {

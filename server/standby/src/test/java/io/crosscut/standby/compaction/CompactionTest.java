@@ -203,6 +203,7 @@ class CompactionTest {
     try (BaseBuilder builder =
         new BaseBuilder(
             SEQUENCE.getBaseAt(epoch),
+            List.of(),
             getDurableState(),
             new StoreReader(disk, layout),
             new MutationSorter(disk, layout.getScratchDirectory(), runBytes, sizeListener))) {

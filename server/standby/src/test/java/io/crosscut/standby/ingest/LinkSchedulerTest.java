@@ -31,7 +31,7 @@ final class LinkSchedulerTest {
 
   private final Simulation simulation = new Simulation(1);
   private final LinkScheduler scheduler =
-      new LinkScheduler(simulation.getHost("standby").getClock(), EPOCH_INTERVAL);
+      new LinkScheduler(simulation.getHost("standby").getClock());
   private final Sender objects = new Sender("objects");
   private final Sender database = new Sender("database");
   private long markerEpoch;
@@ -59,27 +59,27 @@ final class LinkSchedulerTest {
   }
 
   @Test
-  void pausesAnAgentFarAheadWhileTheOldestSenderTakesItsShare() {
-    assertThat(runBurst(120).pausedAgents()).containsExactly(database.name);
+  void relaysTheQueueingDelayWhileTheOldestSenderTakesItsShare() {
+    assertThat(runBurst(120).queueingNanos()).isEqualTo(MILLISECONDS.toNanos(40));
 
     objects.bytesPerReport += database.bytesPerReport;
     database.bytesPerReport = 0;
 
-    assertThat(runEpochs(100).pausedAgents()).containsExactly(database.name);
+    assertThat(runEpochs(100).queueingNanos()).isEqualTo(MILLISECONDS.toNanos(40));
   }
 
   @Test
-  void resumesAgentsIfTheOldestSenderHasItsOwnBottleneck() {
-    assertThat(runBurst(120).pausedAgents()).containsExactly(database.name);
+  void relaysNoQueueingDelayIfTheOldestSenderHasItsOwnBottleneck() {
+    assertThat(runBurst(120).queueingNanos()).isEqualTo(MILLISECONDS.toNanos(40));
 
     database.bytesPerReport = 0;
 
-    assertThat(runEpochs(15).pausedAgents()).isEmpty();
+    assertThat(runEpochs(15).queueingNanos()).isZero();
   }
 
   @Test
-  void pausesNoAgentForAnOldestSenderWithoutAQueue() {
-    assertThat(runBurst(BASE_ROUND_TRIP_MS).pausedAgents()).isEmpty();
+  void relaysNoQueueingDelayForAnOldestSenderWithoutAQueue() {
+    assertThat(runBurst(BASE_ROUND_TRIP_MS).queueingNanos()).isZero();
   }
 
   private LinkScheduler.Schedule runBurst(int roundTripMs) {

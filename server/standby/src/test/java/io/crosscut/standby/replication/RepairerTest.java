@@ -218,7 +218,7 @@ class RepairerTest {
   void boundsTheRequestsButGivesEachSequenceOne() {
     first.sequences =
         IntStream.range(0, 6)
-            .mapToObj(index -> new SequenceEnd(new SequenceId("new-" + index, 1, 1, 0), 8))
+            .mapToObj(index -> new SequenceEnd(new SequenceId("new-" + index, 1, 1, 0), 8, 0))
             .toList();
 
     runFor(REPAIR_DELAY);
@@ -228,13 +228,13 @@ class RepairerTest {
   }
 
   @Test
-  void isCatchingUpOnlyWhileBothPeersSaveCutsWithoutIt() throws IOException {
+  void isCatchingUpWhileItLacksSavedCuts() throws IOException {
     List<Peer> peers = createGroupPeers();
     List<Peer> reportingPeers = new ArrayList<>(peers.subList(0, 1));
     scheduleReports(reportingPeers);
     node.saveCuts(4);
     runFor(REPAIR_DELAY);
-    assertThat(repairer.isCatchingUp()).as("with one peer").isFalse();
+    assertThat(repairer.isCatchingUp()).as("with one peer").isTrue();
 
     reportingPeers.add(peers.getLast());
     node.saveCuts(5);
@@ -242,7 +242,7 @@ class RepairerTest {
     assertThat(repairer.isCatchingUp()).isTrue();
 
     runFor(Duration.ofSeconds(1));
-    assertThat(repairer.isCatchingUp()).as("while no cut is saved").isFalse();
+    assertThat(repairer.isCatchingUp()).as("while no cut is saved").isTrue();
 
     node.storeDeltas(FIRST, 6, 1);
     node.saveCuts(6);
@@ -280,12 +280,13 @@ class RepairerTest {
             STATE_INTERVAL.toNanos(),
             () ->
                 peers.forEach(
-                    peer -> repairer.updateSource(peer, List.of(new SequenceEnd(FIRST, 8)), 0, 0)));
+                    peer ->
+                        repairer.updateSource(peer, List.of(new SequenceEnd(FIRST, 8, 0)), 0, 0)));
   }
 
   private static void reportDeltas(long newestEpoch, FakePeer... peers) {
     for (FakePeer peer : peers) {
-      peer.sequences = List.of(new SequenceEnd(FIRST, newestEpoch));
+      peer.sequences = List.of(new SequenceEnd(FIRST, newestEpoch, 0));
     }
   }
 

@@ -289,6 +289,23 @@ class FrameStoreTest {
     assertThat(scrubStore("a", reopened)).isEmpty();
   }
 
+  @Test
+  void readsDependenciesOfRecentDeltasWithoutTheLog() throws IOException {
+    FrameStore store = createStoreWithDeltas("a", 3);
+    try (StoreReader reader = new StoreReader(disk, new StoreLayout(directory.resolve("a")))) {
+      var storedDependencies = reader.readDependencies(SEQUENCE, 2);
+      reader.close();
+      for (Path segment : listSegments("a")) {
+        Files.delete(segment);
+      }
+
+      reader.useRecentEntries(store.getRecentEntries());
+
+      assertThat(reader.readDependencies(SEQUENCE, 2)).isEqualTo(storedDependencies);
+      assertThat(reader.checkDelta(SEQUENCE, 2).damage()).as("damage of the records").isNotNull();
+    }
+  }
+
   private FrameStore openStore(String name) throws IOException {
     return new FrameStore(disk, directory.resolve(name), SEGMENT_BYTES);
   }

@@ -35,11 +35,12 @@ import picocli.CommandLine.Option;
     footer = "  crosscut bench --workload workloads/peak.toml --scale 0.05 --report out.json")
 final class BenchCommand implements Callable<Integer>, BenchListener {
   @Mixin WorkloadOptions workload;
+  @Mixin ServicesOption services;
 
   @Option(
       names = "--report",
       paramLabel = "FILE",
-      description = "Writes the JSON report to this file; see docs/bench.md.")
+      description = "Writes the JSON report to this file; see docs/reference/reports.md.")
   @Nullable Path reportFile;
 
   @Option(
@@ -69,7 +70,8 @@ final class BenchCommand implements Callable<Integer>, BenchListener {
   @Option(
       names = "--strict",
       description =
-          "Also exits 1 on a missed requirement, such as a recovery time; see docs/bench.md.")
+          "Also exits 1 on a missed requirement, such as a recovery time; see"
+              + " docs/reference/workloads.md.")
   boolean isStrict;
 
   @Option(
@@ -83,7 +85,7 @@ final class BenchCommand implements Callable<Integer>, BenchListener {
       paramLabel = "FILE",
       description =
           "Runs on the hosts in this file, on each of which you start the same command; see"
-              + " docs/bench-hosts.md.")
+              + " docs/guides/bench.md.")
   @Nullable Path hostsFile;
 
   @Option(
@@ -121,7 +123,8 @@ final class BenchCommand implements Callable<Integer>, BenchListener {
                 !withoutBackup,
                 comparesWithoutBackup,
                 isStrict,
-                !withoutRestores),
+                !withoutRestores,
+                services.type),
             hostsFile == null ? Placement.LOCAL : Placement.read(hostsFile, host),
             this);
     if (issuesCertificates) {

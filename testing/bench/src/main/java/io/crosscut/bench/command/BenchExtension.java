@@ -20,6 +20,7 @@ public final class BenchExtension implements CliExtension {
         LoadCommand.class,
         BenchCommand.class,
         LinkCommand.class,
+        ServerHostCommand.class,
         StartupTraining.class);
   }
 

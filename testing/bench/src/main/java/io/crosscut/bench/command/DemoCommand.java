@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -27,11 +28,13 @@ final class DemoCommand implements Callable<Integer> {
           "Runs in this new directory and keeps the logs there. Default: a temporary one.")
   @Nullable Path directory;
 
+  @Mixin ServicesOption services;
+
   @Spec CommandSpec command;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return new Demo(command.commandLine().getOut()).runDemo(directory)
+    return new Demo(command.commandLine().getOut()).runDemo(directory, services.type)
         ? Main.EXIT_SUCCESS
         : Main.EXIT_FAILURE;
   }

@@ -2,7 +2,11 @@ package io.crosscut.bench.command;
 
 import io.crosscut.bench.ScheduleClock;
 import io.crosscut.bench.run.ReportFormatter;
+import io.crosscut.bench.services.RealServicesProvider;
+import io.crosscut.bench.services.ServerType;
+import io.crosscut.bench.services.StandinServices;
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.bench.workload.client.ServiceDriver;
 import io.crosscut.bench.workload.generator.LoadGenerator;
 import io.crosscut.bench.workload.generator.LoadReport;
 import io.crosscut.cli.ConfigOption;
@@ -11,7 +15,7 @@ import io.crosscut.cli.ReportOption;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.TestClusters;
-import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -34,6 +38,7 @@ final class LoadCommand implements Callable<Integer> {
 
   @Mixin ConfigOption config;
   @Mixin WorkloadOptions workload;
+  @Mixin ServicesOption services;
 
   @Option(
       names = "--warm-up",
@@ -62,8 +67,7 @@ final class LoadCommand implements Callable<Integer> {
     LoadReport result;
     boolean drained;
     try (LoadGenerator generator =
-        LoadGenerator.createWithoutHistory(
-            scaledWorkload, ServiceDirectories.fromConfig(cluster))) {
+        LoadGenerator.createWithoutHistory(scaledWorkload, createDriver(cluster))) {
       report.printProgress("Connecting to the services and loading the initial data");
       generator.prepare();
       ScheduleClock clock = new ScheduleClock(generator.start(warmUp));
@@ -90,8 +94,14 @@ final class LoadCommand implements Callable<Integer> {
       report.printWarning(
           "operations were still unanswered "
               + DRAIN_TIMEOUT.toSeconds()
-              + " s after the end of load; check that every stand-in runs, or lower --scale");
+              + " s after the end of load; check that every server runs, or lower --scale");
     }
     return drained && result.failedOperationCount() == 0 ? Main.EXIT_SUCCESS : Main.EXIT_FAILURE;
+  }
+
+  private ServiceDriver createDriver(ClusterConfig cluster) throws IOException {
+    return services.type == ServerType.REAL || cluster.listSources(StandinConfig.class).isEmpty()
+        ? RealServicesProvider.loadProvider().createDriver(cluster)
+        : new StandinServices().createDriver(cluster);
   }
 }

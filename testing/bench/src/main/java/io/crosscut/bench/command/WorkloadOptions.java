@@ -12,7 +12,7 @@ final class WorkloadOptions {
       names = "--workload",
       required = true,
       paramLabel = "FILE",
-      description = "The workload file; see docs/workloads.md.")
+      description = "The workload file; see docs/reference/workloads.md.")
   Path file;
 
   @Option(

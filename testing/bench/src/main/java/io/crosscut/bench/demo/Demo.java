@@ -11,6 +11,7 @@ import io.crosscut.bench.run.BenchOptions;
 import io.crosscut.bench.run.BenchReport;
 import io.crosscut.bench.run.BenchReport.RestoreResult;
 import io.crosscut.bench.run.ReportFormatter;
+import io.crosscut.bench.services.ServerType;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.bench.workload.check.Percentiles;
@@ -30,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class Demo implements BenchListener {
   private static final String WORKLOAD_RESOURCE = "payments.toml";
   private static final int MAX_SCALE = 16;
+
+  /** Each row is a transaction of its own, which costs PostgreSQL more than a stand-in. */
+  private static final double REAL_SERVICES_SCALE = 0.125;
+
   private static final int PROGRESS_PERIOD_S = 2;
 
   private final PrintWriter output;
@@ -39,17 +44,24 @@ public final class Demo implements BenchListener {
   }
 
   /** Runs the demo in {@code directory}, or a temporary one if null; returns whether it passed. */
-  public boolean runDemo(@Nullable Path directory) throws IOException, InterruptedException {
+  public boolean runDemo(@Nullable Path directory, ServerType services)
+      throws IOException, InterruptedException {
     printLine(
-        "Crosscut backs up a database, a queue and an object store to three standbys 80 ms away.");
+        "Crosscut backs up "
+            + (services == ServerType.REAL
+                ? "PostgreSQL, Kafka and an S3 server"
+                : "a database, a queue and an object store")
+            + " to three standbys 80 ms away.");
     printLine(
         "Each payment writes a receipt object, then 30 ledger rows, then 75 settlement"
             + " messages.\n");
-    int scale = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_SCALE);
+    double scale =
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_SCALE)
+            * (services == ServerType.REAL ? REAL_SERVICES_SCALE : 1);
     BenchReport report =
         new Bench(
                 readWorkload(),
-                new BenchOptions(scale, directory, null, true, false, false, true),
+                new BenchOptions(scale, directory, null, true, false, false, true, services),
                 Placement.LOCAL,
                 this)
             .runWorkload();

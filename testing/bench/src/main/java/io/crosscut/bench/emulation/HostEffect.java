@@ -1,6 +1,7 @@
 package io.crosscut.bench.emulation;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crosscut.bench.services.ServerSet;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig;
 import java.util.List;
@@ -42,12 +43,19 @@ public sealed interface HostEffect {
   /** Each process records its disk changes in an {@link UndoJournal}. Read when it starts. */
   record Journaling(String host) implements HostEffect {}
 
-  /** Returns the host of the node {@code nodeName}: an agent shares that of its stand-in. */
+  /**
+   * Returns the host of the node {@code nodeName}. An agent shares that of its stand-in, or that of
+   * the unmodified server with its own index among the agents of the source.
+   */
   static String getHost(ClusterConfig config, String nodeName) {
-    return config.agents().stream()
-        .filter(agent -> agent.name().equals(nodeName))
-        .map(NodeConfig.AgentConfig::source)
-        .findFirst()
-        .orElse(nodeName);
+    for (NodeConfig.AgentConfig agent : config.agents()) {
+      if (agent.name().equals(nodeName)) {
+        String source = agent.source();
+        return config.findSource(source).orElseThrow() instanceof NodeConfig
+            ? source
+            : ServerSet.formatHost(source, config.listAgentsOf(source).indexOf(agent));
+      }
+    }
+    return nodeName;
   }
 }

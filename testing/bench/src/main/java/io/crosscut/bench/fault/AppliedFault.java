@@ -34,6 +34,7 @@ public final class AppliedFault {
   private volatile long undoneNanos = Long.MAX_VALUE;
   private @Nullable Integer diskChangeCount;
   private volatile @Nullable Long diskNanos;
+  private volatile boolean isServiceAffected;
 
   AppliedFault(Fault fault, int index) {
     this.fault = fault;
@@ -59,6 +60,7 @@ public final class AppliedFault {
   public AppliedFault withTimings(List<Timing> timings) {
     AppliedFault merged = new AppliedFault(fault, index);
     merged.addNodes(listNodes());
+    merged.isServiceAffected = isServiceAffected;
     merged.appliedNanos = timings.stream().mapToLong(Timing::appliedNanos).min().orElseThrow();
     merged.undoneNanos = timings.stream().mapToLong(Timing::undoneNanos).max().orElseThrow();
     timings.stream()
@@ -118,7 +120,8 @@ public final class AppliedFault {
     return switch (fault.action()) {
       case DELAY_BACKUP_TRAFFIC, LIMIT_NETWORK, STEP_CLOCK, MOVE_SOURCE -> false;
       case PARTITION ->
-          listNodes().stream().anyMatch(LocalNode::isClient)
+          isServiceAffected
+              || listNodes().stream().anyMatch(LocalNode::isClient)
               || (!listNames(Role.STANDIN).isEmpty()
                   && fault.parsePeers().stream()
                       .anyMatch(
@@ -141,6 +144,11 @@ public final class AppliedFault {
   /** Returns the time whose disk changes a wipe or rollback removed; empty for other faults. */
   public Optional<Interval> findLostTime() {
     return Optional.ofNullable(diskNanos).map(nanos -> new Interval(nanos, undoneNanos));
+  }
+
+  /** Records that a partition has separated a server from its replicas. */
+  void markServiceAffected() {
+    isServiceAffected = true;
   }
 
   void setDiskNanos(long nanos) {

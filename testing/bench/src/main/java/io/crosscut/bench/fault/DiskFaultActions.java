@@ -53,6 +53,7 @@ final class DiskFaultActions {
   Task wipeDisks(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
     targets.selectDiskUsers(applied);
+    requireReplicas(applied);
     return replaceDisks(
         applied, Long.MIN_VALUE, killAndChangeDisks(applied, DiskFaultActions::deleteData));
   }
@@ -69,25 +70,31 @@ final class DiskFaultActions {
 
   /**
    * The partition keeps the kernel's resets from the peers, because a host without power sends
-   * nothing.
+   * nothing. An unmodified server has no emulated network, so it is paused until the power returns.
    */
   Task cutPower(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
     List<String> hosts = targets.selectHosts(applied);
-    List<LocalNode> nodes = applied.listNodes();
+    List<LocalNode> servers = nodeFaults.getServers().selectServers(applied.listNodes());
+    List<LocalNode> nodes =
+        applied.listNodes().stream().filter(node -> !servers.contains(node)).toList();
+    context.skipServerEffect(applied, "loss of unsynced data");
+    nodeFaults.pauseNodes(servers);
     List<HostEffect.Partition> partition =
         HostFaultActions.createPartition(hosts, targets.listAllHosts(), true);
     context.effects().addEffects(partition);
     Task rollback =
         killAndChangeDisks(
-            applied, (_, disk) -> applied.addDiskChanges(disk.undoUnsyncedChanges()));
+            applied, nodes, (_, disk) -> applied.addDiskChanges(disk.undoUnsyncedChanges()));
     rebootHosts(hosts);
     Task restart =
         applied.scheduleRestart(
             clock,
             () -> {
               context.effects().removeEffects(partition);
-              nodeFaults.restartNodes(nodes);
+              nodeFaults.killNodes(servers);
+              nodeFaults.resumeNodes(servers);
+              nodeFaults.restartNodes(applied.listNodes());
             });
     return () -> {
       rollback.run();
@@ -98,6 +105,7 @@ final class DiskFaultActions {
   Task rollBackDisks(AppliedFault applied)
       throws FaultNotApplicableException, IOException, InterruptedException {
     targets.selectDiskUsers(applied);
+    requireReplicas(applied);
     double toS = requireNonNull(applied.getFault().toS());
     long diskNanos = snapshots.getRollbackNanos(toS);
     return replaceDisks(
@@ -106,6 +114,10 @@ final class DiskFaultActions {
         killAndChangeDisks(
             applied,
             (node, disk) -> {
+              if (nodeFaults.getServers().isServer(node)) {
+                snapshots.restoreSnapshot(node, toS);
+                return;
+              }
               applied.addDiskChanges(disk.undoChangesAfter(diskNanos));
               if (node.role() == Role.STANDIN) {
                 snapshots.restoreSnapshot(node, toS);
@@ -124,6 +136,7 @@ final class DiskFaultActions {
     Fault fault = applied.getFault();
     List<HostEffect.DiskFull> effects =
         targets.selectHosts(applied).stream().map(HostEffect.DiskFull::new).toList();
+    context.skipServerEffect(applied, "full disk");
     context.effects().addEffects(effects);
     double endS =
         fault.forS() == null ? context.workload().durationS() : clock.getElapsedS() + fault.forS();
@@ -174,6 +187,16 @@ final class DiskFaultActions {
   private Task replaceDisks(AppliedFault applied, long diskNanos, Task change) throws IOException {
     List<String> sources = applied.listNames(Role.STANDIN);
     rebootHosts(sources);
+    if (nodeFaults.getServers().areReplicated()
+        && (!sources.isEmpty() || !applied.listNames(Role.AGENT).isEmpty())) {
+      // The other replicas have every write, so no loss is excused, and nobody intervenes.
+      Task restart =
+          applied.scheduleRestart(clock, () -> nodeFaults.restartNodes(applied.listNodes()));
+      return () -> {
+        change.run();
+        restart.run();
+      };
+    }
     applied.setDiskNanos(diskNanos);
     if (context.generator() != null
         && sources.stream()
@@ -196,6 +219,14 @@ final class DiskFaultActions {
     };
   }
 
+  private void requireReplicas(AppliedFault applied) throws FaultNotApplicableException {
+    ServerNodes servers = nodeFaults.getServers();
+    if (!servers.areReplicated() && !servers.selectServers(applied.listNodes()).isEmpty()) {
+      throw new FaultNotApplicableException(
+          "an unmodified server gets its data back only with source_replicas = 3");
+    }
+  }
+
   private void rebootHosts(List<String> hosts) throws IOException {
     context
         .effects()
@@ -215,10 +246,14 @@ final class DiskFaultActions {
     void changeDisk(LocalNode node, DiskRollback disk) throws IOException;
   }
 
-  /** Kills the fault's nodes now, and returns the task that runs {@code change} on their disks. */
   private Task killAndChangeDisks(AppliedFault applied, DiskChange change)
       throws IOException, InterruptedException {
-    List<LocalNode> nodes = applied.listNodes();
+    return killAndChangeDisks(applied, applied.listNodes(), change);
+  }
+
+  /** Kills {@code nodes} now, and returns the task that runs {@code change} on their disks. */
+  private Task killAndChangeDisks(AppliedFault applied, List<LocalNode> nodes, DiskChange change)
+      throws IOException, InterruptedException {
     nodeFaults.killNodes(nodes);
     return () -> {
       // Overlapping faults must not change one disk concurrently.

@@ -183,7 +183,10 @@ final class FaultActions {
                     () -> {
                       // Another fault may keep the cluster from becoming healthy, which is no
                       // error.
-                      ClusterReadiness.pollUntilReady(context.cluster(), nodes, REJOIN_TIMEOUT);
+                      ClusterReadiness.pollUntilReady(
+                          context.cluster(),
+                          nodes.stream().filter(context.cluster().listNodes()::contains).toList(),
+                          REJOIN_TIMEOUT);
                       return context.isLoadRunning();
                     });
       }
@@ -193,12 +196,16 @@ final class FaultActions {
 
   /** The link goes down first, so that the bytes in flight never arrive. */
   private Task killRegion(AppliedFault applied) throws IOException, InterruptedException {
+    // Services.destroyServers ends unmodified servers that never return.
     List<LocalNode> nodes =
-        context.cluster().listNodes().stream().filter(LocalNode::isInPrimaryRegion).toList();
+        (applied.getFault().forS() == null ? context.cluster().listNodes() : context.listNodes())
+            .stream().filter(LocalNode::isInPrimaryRegion).toList();
     applied.addNodes(nodes);
     linkActions.addChange(applied, LinkRequest.TAKE_DOWN);
     if (applied.getFault().forS() == null) {
-      return diskActions.destroySelectedNodes(applied);
+      Task deletion = diskActions.destroySelectedNodes(applied);
+      context.cluster().getServices().destroyServers();
+      return deletion;
     }
     nodeFaults.killNodes(nodes);
     return applied.scheduleUndo(

@@ -9,13 +9,17 @@ import io.crosscut.bench.link.LinkClient;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.run.BackupObserver;
 import io.crosscut.bench.run.SkippedItems;
+import io.crosscut.bench.services.ServerSet;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.bench.workload.generator.LoadGenerator;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
+import io.crosscut.standin.ServiceType;
 import io.crosscut.standin.StandinConfig;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +56,21 @@ public record FaultContext(
         generator,
         skipped,
         exchange);
+  }
+
+  /** Returns the processes of the configuration, and the unmodified servers. */
+  List<LocalNode> listNodes() {
+    return Stream.concat(nodeFaults.getServers().listNodes().stream(), cluster.listNodes().stream())
+        .toList();
+  }
+
+  /** Reports that the unmodified servers among the nodes of {@code applied} lack {@code effect}. */
+  void skipServerEffect(AppliedFault applied, String effect) {
+    if (!nodeFaults.getServers().selectServers(applied.listNodes()).isEmpty()) {
+      skipped.addItem(
+          "the server's " + effect + " in " + applied.getFault().formatLabel(),
+          "only the host's agent uses the emulated disk, clock and network");
+    }
   }
 
   public boolean hasBackup() {
@@ -110,12 +129,21 @@ public record FaultContext(
     return clock.getElapsedS() < getLoadEndS();
   }
 
-  /** Returns the streams of those of {@code hosts} that have a stand-in. */
+  /** Returns the streams that have no server apart from those on {@code hosts}. */
   public List<String> listStreams(List<String> hosts) {
-    return cluster.getConfig().listSources(StandinConfig.class).stream()
+    List<String> hostStreams = new ArrayList<>();
+    cluster.getConfig().listSources(StandinConfig.class).stream()
         .filter(standin -> hosts.contains(standin.name()))
-        .flatMap(standin -> standin.streams().stream())
-        .toList();
+        .forEach(standin -> hostStreams.addAll(standin.streams()));
+    ServerNodes servers = nodeFaults.getServers();
+    for (ServerSet set : servers.listSets()) {
+      if (servers.listNodes(set).stream().map(LocalNode::name).allMatch(hosts::contains)) {
+        streams.stream()
+            .filter(stream -> ServiceType.fromStream(stream) == set.type())
+            .forEach(hostStreams::add);
+      }
+    }
+    return hostStreams;
   }
 
   private boolean canReachPeer(StandbyConfig standby) {

@@ -72,7 +72,10 @@ final class FaultTargets {
       applied.addNodes(nodes);
       return nodes;
     } catch (FaultNotApplicableException e) {
-      throw new IllegalStateException("the target " + fault.target() + " has ceased to exist", e);
+      context
+          .skipped()
+          .addItem("a pause of " + fault.formatLabel(), String.valueOf(e.getMessage()));
+      return List.of();
     }
   }
 
@@ -134,7 +137,7 @@ final class FaultTargets {
   void selectDiskUsers(AppliedFault applied) throws FaultNotApplicableException {
     List<String> names = selectNodes(applied).stream().map(LocalNode::name).toList();
     applied.addNodes(
-        cluster.listNodes().stream()
+        context.listNodes().stream()
             .filter(node -> names.contains(node.name()) || names.contains(getHost(node)))
             .toList());
   }
@@ -143,7 +146,7 @@ final class FaultTargets {
   List<String> selectHosts(AppliedFault applied) throws FaultNotApplicableException {
     List<String> hosts = listHosts(selectNodes(applied));
     applied.addNodes(
-        cluster.listNodes().stream().filter(node -> hosts.contains(getHost(node))).toList());
+        context.listNodes().stream().filter(node -> hosts.contains(getHost(node))).toList());
     return hosts;
   }
 
@@ -165,7 +168,7 @@ final class FaultTargets {
   }
 
   List<String> listAllHosts() {
-    return listHosts(cluster.listNodes());
+    return listHosts(context.listNodes());
   }
 
   /** Returns the processes of each selected target. */
@@ -208,9 +211,11 @@ final class FaultTargets {
   private TargetResolver createResolver(String keySuffix, Random drawRandom) {
     return new TargetResolver(
         cluster.getConfig(),
-        context.streams(),
+        context.nodeFaults().getServers().listSets().isEmpty()
+            ? new StandinTargets(cluster.getConfig(), context.streams(), cluster::isSpare)
+            : new ServerTargets(context),
+        context.listNodes(),
         context.workload().getTopology().getClientProcesses(),
-        cluster::isSpare,
         () -> Optional.ofNullable(awaitObservation(() -> shareLeader("leader" + keySuffix)).name()),
         () -> awaitObservation(() -> shareWriteCounts("write-counts" + keySuffix)).countsByStream(),
         drawRandom);

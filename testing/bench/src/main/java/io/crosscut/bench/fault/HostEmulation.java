@@ -7,10 +7,14 @@ import io.crosscut.bench.workload.Schedule.Action;
 import io.crosscut.bench.workload.Schedule.Fault;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -42,31 +46,44 @@ public final class HostEmulation {
                             && cluster.getConfig().link() == null))) {
       cluster.enableEmulation();
     }
-    prepareHosts(table, cluster.getConfig().listNodes(), workload);
+    ClusterConfig config = cluster.getConfig();
+    SequencedMap<String, Role> rolesByHost = new LinkedHashMap<>();
+    for (NodeConfig node : config.listNodes()) {
+      // An agent names the host of an unmodified server, which is no node.
+      String host = HostEffect.getHost(config, node.name());
+      rolesByHost.putIfAbsent(host, node.getRole() == Role.AGENT ? Role.STANDIN : node.getRole());
+    }
+    addInitialEffects(table, rolesByHost, workload);
     return table;
   }
 
-  /** Adds the effects that the hosts of {@code nodes} have from their start. */
-  static void prepareHosts(EffectTable table, List<NodeConfig> nodes, Workload workload)
+  /** Adds the effects that the hosts of the new {@code standbys} have from their start. */
+  static void prepareHosts(EffectTable table, List<NodeConfig> standbys, Workload workload)
+      throws IOException {
+    SequencedMap<String, Role> rolesByHost = new LinkedHashMap<>();
+    standbys.forEach(standby -> rolesByHost.put(standby.name(), standby.getRole()));
+    addInitialEffects(table, rolesByHost, workload);
+  }
+
+  private static void addInitialEffects(
+      EffectTable table, SequencedMap<String, Role> rolesByHost, Workload workload)
       throws IOException {
     List<Fault> faults = workload.getSchedule().faults();
     Workload.ClockSpec clocks = workload.clocks();
     SplittableRandom random = new SplittableRandom(workload.getSeed());
     List<HostEffect> effects = new ArrayList<>();
-    for (NodeConfig node : nodes) {
-      if (node.getRole() == Role.AGENT) {
-        continue;
-      }
-      if (faults.stream().anyMatch(fault -> needsJournal(fault, node.getRole()))) {
-        effects.add(new HostEffect.Journaling(node.name()));
+    for (Map.Entry<String, Role> entry : rolesByHost.entrySet()) {
+      String host = entry.getKey();
+      if (faults.stream().anyMatch(fault -> needsJournal(fault, entry.getValue()))) {
+        effects.add(new HostEffect.Journaling(host));
       }
       if (clocks != null) {
         effects.add(
             new HostEffect.ClockOffset(
-                node.name(), Math.round(drawValue(clocks.offsetMs(), random) * 1000)));
+                host, Math.round(drawValue(clocks.offsetMs(), random) * 1000)));
         effects.add(
             new HostEffect.ClockDrift(
-                node.name(), drawValue(clocks.driftPpm(), random), System.nanoTime()));
+                host, drawValue(clocks.driftPpm(), random), System.nanoTime()));
       }
     }
     table.addEffects(effects);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.emulation.HostEffect;
 import io.crosscut.bench.run.BackgroundTasks.Task;
+import io.crosscut.bench.workload.FaultTarget.Kind;
 import io.crosscut.bench.workload.Schedule.Fault;
 import io.crosscut.bench.workload.generator.ClientProcess;
 import io.crosscut.standin.ServiceType;
@@ -39,7 +40,9 @@ final class HostFaultActions {
     List<String> peers = otherPeers.isEmpty() ? namedPeers : otherPeers;
     boolean isOneWay = Objects.equals(fault.oneWay(), true);
     List<HostEffect.Partition> effects = createPartition(hosts, peers, isOneWay);
+    List<LocalNode> isolatedServers = findIsolatedServers(applied, peers);
     if (!fault.from().isEmpty()
+        && context.nodeFaults().getServers().listSets().isEmpty()
         && Stream.of(hosts, otherPeers)
             .allMatch(
                 side ->
@@ -53,14 +56,41 @@ final class HostFaultActions {
               "their recovery of abandoned transfers bypasses the emulated network");
     }
     context.effects().addEffects(effects);
+    context.nodeFaults().pauseNodes(isolatedServers);
     List<Runnable> clientUndos =
         effects.stream().flatMap(effect -> blockClientTraffic(effect).stream()).toList();
     return applied.scheduleUndo(
         context.clock(),
         () -> {
           context.effects().removeEffects(effects);
+          context.nodeFaults().resumeNodes(isolatedServers);
           clientUndos.forEach(Runnable::run);
         });
+  }
+
+  /**
+   * Returns the unmodified servers that lose all their replicas. They can acknowledge no write, so
+   * a pause stands in for their partition.
+   */
+  private List<LocalNode> findIsolatedServers(AppliedFault applied, List<String> peers) {
+    ServerNodes servers = context.nodeFaults().getServers();
+    List<LocalNode> isolated = new ArrayList<>();
+    for (LocalNode server : servers.selectServers(applied.listNodes())) {
+      List<String> replicas =
+          servers.listNodes(servers.getSet(server)).stream()
+              .filter(node -> !node.equals(server))
+              .map(LocalNode::name)
+              .toList();
+      if (!replicas.isEmpty() && peers.containsAll(replicas)) {
+        isolated.add(server);
+        applied.markServiceAffected();
+      } else if (!replicas.isEmpty()
+          && applied.getFault().parsePeers().stream()
+              .anyMatch(peer -> peer.kind() != Kind.STANDBY && peer.kind() != Kind.COORDINATOR)) {
+        context.skipServerEffect(applied, "partition");
+      }
+    }
+    return isolated;
   }
 
   /** Applies the {@code delay_ms} and the {@code mbit_s} that the fault has. */
@@ -90,14 +120,17 @@ final class HostFaultActions {
             targets.selectHosts(applied).stream()
                 .map(host -> new HostEffect.ClockOffset(host, offsetMicros))
                 .toList());
+    context.skipServerEffect(applied, "clock step");
     return applied.getFault().forS() == null ? applied::markUndone : undo;
   }
 
   Task slowDisks(AppliedFault applied) throws FaultNotApplicableException, IOException {
     Fault fault = applied.getFault();
+    List<String> hosts = targets.selectHosts(applied);
+    context.skipServerEffect(applied, "disk limit");
     return applyEffects(
         applied,
-        targets.selectHosts(applied).stream()
+        hosts.stream()
             .map(host -> new HostEffect.DiskLimit(host, fault.mibS(), fault.iops()))
             .toList());
   }

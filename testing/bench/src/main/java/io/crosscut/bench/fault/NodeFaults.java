@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeFaults {
   private final LocalCluster cluster;
+  private final ServerNodes servers;
   private final List<LocalNode> stoppedNodes = new ArrayList<>();
   private final List<LocalNode> pausedNodes = new ArrayList<>();
 
@@ -35,10 +36,15 @@ public final class NodeFaults {
   public NodeFaults(LocalCluster cluster, @Nullable LoadGenerator generator) {
     this.generator = generator;
     this.cluster = cluster;
+    servers = new ServerNodes(cluster.getServices().listServerSets());
     cluster
         .getConfig()
         .agents()
         .forEach(agent -> groupsBySource.put(agent.source(), agent.getGroup()));
+  }
+
+  public ServerNodes getServers() {
+    return servers;
   }
 
   /** Records a group without which no new write of {@code source} can be saved. */
@@ -58,7 +64,10 @@ public final class NodeFaults {
       throws IOException, InterruptedException {
     stoppedNodes.addAll(nodes);
     selectClients(nodes).forEach(ClientProcess::killProcess);
+    // A host fails at once, although its processes exit one by one.
+    servers.pauseNodes(nodes);
     cluster.killNodes(nodes);
+    servers.killNodes(nodes);
     trackQuorum();
   }
 
@@ -67,13 +76,19 @@ public final class NodeFaults {
     List<LocalNode> releasedNodes = releaseNodes(stoppedNodes, nodes);
     trackQuorum();
     selectClients(releasedNodes).forEach(ClientProcess::restartProcess);
-    cluster.startNodes(releasedNodes.stream().filter(node -> !node.isClient()).toList());
-    cluster.sendSignal(releasedNodes.stream().filter(pausedNodes::contains).toList(), Signal.STOP);
+    cluster.startNodes(releasedNodes.stream().filter(cluster.listNodes()::contains).toList());
+    for (LocalNode server : servers.selectServers(releasedNodes)) {
+      servers.startNode(server);
+    }
+    List<LocalNode> stillPaused = releasedNodes.stream().filter(pausedNodes::contains).toList();
+    cluster.sendSignal(stillPaused, Signal.STOP);
+    servers.pauseNodes(stillPaused);
   }
 
   synchronized void pauseNodes(List<LocalNode> nodes) {
     pausedNodes.addAll(nodes);
     cluster.sendSignal(nodes, Signal.STOP);
+    servers.pauseNodes(nodes);
     selectClients(nodes).forEach(client -> client.setPaused(true));
     trackQuorum();
   }
@@ -83,12 +98,17 @@ public final class NodeFaults {
     List<LocalNode> releasedNodes = releaseNodes(pausedNodes, nodes);
     trackQuorum();
     cluster.sendSignal(releasedNodes, Signal.CONT);
+    servers.resumeNodes(releasedNodes);
     selectClients(releasedNodes).forEach(client -> client.setPaused(false));
   }
 
   /** Describes each exit that no fault caused, even if a later fault has restarted the node. */
   public synchronized List<String> listCrashes() throws IOException {
-    return Stream.concat(earlierCrashes.stream(), describeCrashes(cluster.listNodes()).stream())
+    return Stream.of(
+            earlierCrashes,
+            describeCrashes(cluster.listNodes()),
+            describeCrashes(servers.listNodes()))
+        .flatMap(List::stream)
         .toList();
   }
 
@@ -147,7 +167,9 @@ public final class NodeFaults {
   private List<String> describeCrashes(List<LocalNode> nodes) throws IOException {
     List<String> crashes = new ArrayList<>();
     for (LocalNode node : nodes) {
-      if (cluster.hasCrashed(node)) {
+      if (servers.isServer(node)) {
+        servers.findFailure(node).ifPresent(crashes::add);
+      } else if (cluster.hasCrashed(node)) {
         crashes.add(cluster.describeCrash(node));
       }
     }

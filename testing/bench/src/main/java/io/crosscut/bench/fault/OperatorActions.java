@@ -12,13 +12,9 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange;
-import io.crosscut.standin.ServiceDirectories;
-import io.crosscut.standin.ServiceType;
-import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.ServiceDirectory;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -40,8 +36,7 @@ final class OperatorActions {
     this.context = context;
   }
 
-  /** Gives each new partition to the queue server with the fewest streams. */
-  Task addPartitions(AppliedFault applied) throws IOException {
+  Task addPartitions(AppliedFault applied) throws IOException, InterruptedException {
     LocalCluster cluster = context.cluster();
     String prefix = "queue/" + applied.getFault().topic() + "/";
     for (int index = 0; index < requireNonNullElse(applied.getFault().count(), 1); index++) {
@@ -49,12 +44,9 @@ final class OperatorActions {
           ServiceDirectory.formatAddedStream(
               prefix,
               (int) context.streams().stream().filter(name -> name.startsWith(prefix)).count());
-      StandinConfig server =
-          cluster.getConfig().listSources(StandinConfig.class).stream()
-              .filter(standin -> ServiceType.fromConfig(standin) == ServiceType.QUEUE)
-              .min(Comparator.comparingInt(standin -> standin.streams().size()))
-              .orElseThrow();
-      cluster.addStream(server.name(), stream);
+      cluster
+          .getServices()
+          .addPartition(cluster, requireNonNull(applied.getFault().topic()), stream);
       context.streams().add(stream);
     }
     return () -> {
@@ -164,7 +156,9 @@ final class OperatorActions {
       var _ = TopologyClient.applyConfig(config, REQUEST_TIMEOUT);
     }
     if (context.generator() != null) {
-      context.generator().addPartitions(ServiceDirectories.fromConfig(config), REQUEST_TIMEOUT);
+      context
+          .generator()
+          .addPartitions(context.cluster().getServices().readDirectory(config), REQUEST_TIMEOUT);
     }
     return true;
   }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.local.Directories;
+import io.crosscut.bench.services.ServerSet;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.standin.ServiceType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -18,8 +20,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Copies the stand-ins' RocksDB files, which bypass the emulated disk, at the {@code to_s} of each
- * rollback that can hit a stand-in. Thread-safe.
+ * Copies the stand-ins' RocksDB files and the data of unmodified servers, which bypass the emulated
+ * disk, at the {@code to_s} of each rollback that can hit them. Thread-safe.
  */
 final class StateSnapshots {
   private static final String STATE_DIRECTORY = "state";
@@ -43,9 +45,16 @@ final class StateSnapshots {
       for (Map.Entry<Double, CompletableFuture<Long>> snapshot : endNanosByTimeS.entrySet()) {
         context.clock().sleepUntil(snapshot.getKey());
         for (LocalNode standin : context.cluster().listOwnNodes(Role.STANDIN)) {
-          copyStore(getStateDirectory(standin), getSnapshotDirectory(standin, snapshot.getKey()));
+          copyStore(
+              getStateDirectory(standin), getSnapshotDirectory(standin.name(), snapshot.getKey()));
         }
-        snapshot.getValue().complete(System.nanoTime());
+        long startNanos = System.nanoTime();
+        for (ServerSet set : context.nodeFaults().getServers().listSets()) {
+          if (isRolledBackTo(set, snapshot.getKey())) {
+            set.group().saveImages(getSnapshotDirectory(set.source(), snapshot.getKey()));
+          }
+        }
+        snapshot.getValue().complete(startNanos);
       }
     } finally {
       endNanosByTimeS.values().forEach(endNanos -> endNanos.cancel(false));
@@ -61,8 +70,28 @@ final class StateSnapshots {
   }
 
   void restoreSnapshot(LocalNode standin, double toS) throws IOException {
+    ServerNodes servers = context.nodeFaults().getServers();
+    if (servers.isServer(standin)) {
+      servers.restoreImage(standin, getSnapshotDirectory(servers.getSet(standin).source(), toS));
+      return;
+    }
     Directories.deleteRecursively(getStateDirectory(standin));
-    copyStore(getSnapshotDirectory(standin, toS), getStateDirectory(standin));
+    copyStore(getSnapshotDirectory(standin.name(), toS), getStateDirectory(standin));
+  }
+
+  private boolean isRolledBackTo(ServerSet set, double timeS) {
+    return context.workload().getSchedule().faults().stream()
+        .filter(
+            fault ->
+                fault.action() == Schedule.Action.ROLLBACK && requireNonNull(fault.toS()) == timeS)
+        .anyMatch(
+            fault ->
+                switch (fault.parseTarget().kind()) {
+                  case SHARD -> set.type() == ServiceType.DATABASE;
+                  case PARTITION -> set.type() == ServiceType.QUEUE;
+                  case OBJECTS -> set.type() == ServiceType.OBJECTS;
+                  default -> HostEmulation.canHit(fault, Role.STANDIN);
+                });
   }
 
   /**
@@ -86,12 +115,8 @@ final class StateSnapshots {
     }
   }
 
-  private Path getSnapshotDirectory(LocalNode standin, double timeS) {
-    return context
-        .effects()
-        .getDirectory()
-        .resolve("snapshots")
-        .resolve(standin.name() + "-" + timeS);
+  private Path getSnapshotDirectory(String name, double timeS) {
+    return context.effects().getDirectory().resolve("snapshots").resolve(name + "-" + timeS);
   }
 
   private static Path getStateDirectory(LocalNode standin) {

@@ -7,11 +7,11 @@ import io.crosscut.bench.workload.FaultTarget;
 import io.crosscut.bench.workload.FaultTarget.Kind;
 import io.crosscut.platform.Role;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.standin.ServiceType;
 import io.crosscut.standin.StandinConfig;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +27,11 @@ import java.util.stream.Stream;
 /** Resolves the target of a fault to the smallest processes that serve it. Thread-safe. */
 final class TargetResolver {
   /** One thing that a selector can choose, with the streams that make it busy and its processes. */
-  private record Candidate(List<String> streams, List<LocalNode> nodes) {}
+  record Candidate(List<String> streams, List<LocalNode> nodes) {}
 
   private final ClusterConfig config;
-  private final List<String> streams;
+  private final SourceTargets sources;
   private final Map<String, List<LocalNode>> nodesByName;
-  private final Predicate<LocalNode> isSpare;
   private final Supplier<Optional<String>> leader;
   private final Supplier<Map<String, Long>> writeCountsByStream;
   private final Random random;
@@ -40,27 +39,24 @@ final class TargetResolver {
   /**
    * Creates a resolver.
    *
-   * @param streams all stream names, in the order that an index selects from
    * @param leader returns the name of the leading coordinator
    * @param writeCountsByStream returns the writes so far by stream name
    */
   TargetResolver(
       ClusterConfig config,
-      List<String> streams,
+      SourceTargets sources,
+      List<LocalNode> nodes,
       int clientCount,
-      Predicate<LocalNode> isSpare,
       Supplier<Optional<String>> leader,
       Supplier<Map<String, Long>> writeCountsByStream,
       Random random) {
     this.config = config;
-    this.streams = streams;
+    this.sources = sources;
     this.leader = leader;
     this.writeCountsByStream = writeCountsByStream;
-    this.isSpare = isSpare;
     nodesByName =
         Stream.concat(
-                LocalNode.listNodes(config).stream(),
-                IntStream.range(0, clientCount).mapToObj(LocalNode::createClient))
+                nodes.stream(), IntStream.range(0, clientCount).mapToObj(LocalNode::createClient))
             .collect(
                 Collectors.groupingBy(LocalNode::name, LinkedHashMap::new, Collectors.toList()));
     this.random = random;
@@ -100,59 +96,25 @@ final class TargetResolver {
     return selected.stream().map(Candidate::nodes).toList();
   }
 
-  private List<Candidate> listCandidates(Kind kind) {
+  private List<Candidate> listCandidates(Kind kind) throws FaultNotApplicableException {
     return switch (kind) {
-      case SHARD -> listStreams("db/");
-      case PARTITION -> listStreams("queue/");
+      case SHARD -> sources.listStreams(ServiceType.DATABASE);
+      case PARTITION -> sources.listStreams(ServiceType.QUEUE);
       case STREAM ->
-          Stream.concat(listStreams("db/").stream(), listStreams("queue/").stream()).toList();
-      case OBJECTS -> listStreams("objects/");
-      case AGENT ->
-          config.agents().stream()
-              .map(
-                  agent ->
-                      new Candidate(
-                          config.getSource(agent.source(), StandinConfig.class).streams(),
-                          getProcesses(agent.name()).stream().filter(isSpare.negate()).toList()))
+          Stream.concat(
+                  listCandidates(Kind.SHARD).stream(), listCandidates(Kind.PARTITION).stream())
               .toList();
-      case SOURCE_HOST ->
-          config.listSources(StandinConfig.class).stream()
-              .map(
-                  standin ->
-                      new Candidate(
-                          standin.streams(),
-                          Stream.concat(
-                                  Stream.of(standin), config.findAgentOf(standin.name()).stream())
-                              .flatMap(node -> getProcesses(node.name()).stream())
-                              .toList()))
-              .toList();
+      case OBJECTS -> sources.listStreams(ServiceType.OBJECTS);
+      case AGENT -> sources.listAgents();
+      case SOURCE_HOST -> sources.listSourceHosts();
       case COORDINATOR -> listNodes(node -> node.role() == Role.COORDINATOR);
       case STANDBY -> listNodes(node -> node.role() == Role.STANDBY);
       case PRIMARY -> listNodes(LocalNode::isInPrimaryRegion);
       case CLIENT -> listNodes(LocalNode::isClient);
-      case FOLLOWER -> List.of();
+      case FOLLOWER -> sources.listFollowers();
       case PREVIOUS ->
           throw new IllegalArgumentException("only FaultTargets can resolve the target " + kind);
     };
-  }
-
-  private List<Candidate> listStreams(String prefix) {
-    Map<String, LocalNode> nodesByStream = new HashMap<>();
-    config
-        .listSources(StandinConfig.class)
-        .forEach(
-            standin ->
-                standin
-                    .streams()
-                    .forEach(
-                        stream ->
-                            nodesByStream.put(stream, getProcesses(standin.name()).getFirst())));
-    return streams.stream()
-        .filter(stream -> stream.startsWith(prefix))
-        .map(
-            stream ->
-                new Candidate(List.of(stream), List.of(requireNonNull(nodesByStream.get(stream)))))
-        .toList();
   }
 
   private List<Candidate> listNodes(Predicate<LocalNode> filter) {
@@ -162,8 +124,8 @@ final class TargetResolver {
         .map(
             node ->
                 new Candidate(
-                    node.role() == Role.STANDIN
-                        ? config.getSource(node.name(), StandinConfig.class).streams()
+                    config.findSource(node.name()).orElse(null) instanceof StandinConfig standin
+                        ? standin.streams()
                         : List.of(),
                     getProcesses(node.name())))
         .toList();

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content of a hosts file; docs/bench-hosts.md describes the keys. Each entry is the name or IP
- * address at which the other hosts reach a host.
+ * The content of a hosts file; docs/guides/bench.md describes the keys. Each entry is the name or
+ * IP address at which the other hosts reach a host.
  *
  * @param port where the observer listens; the nodes of each host use the following ports
  * @param externalFaults the hosts whose disappearance is part of the experiment

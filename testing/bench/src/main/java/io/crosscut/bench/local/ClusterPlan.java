@@ -6,7 +6,10 @@ import io.crosscut.bench.hosts.AddressAllocator;
 import io.crosscut.bench.hosts.HostsFile;
 import io.crosscut.bench.hosts.Placement;
 import io.crosscut.bench.link.LinkSettings;
+import io.crosscut.bench.services.Services;
+import io.crosscut.bench.services.StandinServices;
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -165,7 +168,8 @@ public record ClusterPlan(
   public void issueCertificates(Placement placement) throws IOException {
     placement.createClusterId();
     try (AddressAllocator ports = new AddressAllocator(placement)) {
-      CertificateAuthority.issueMissing(createConfig(Path.of("/"), ports, true));
+      CertificateAuthority.issueMissing(
+          createConfig(Path.of("/"), ports, true, new StandinServices()));
     }
   }
 
@@ -176,17 +180,12 @@ public record ClusterPlan(
         .toList();
   }
 
-  /**
-   * Returns a configuration with its data under {@code directory}; stand-ins only without backup.
-   */
-  ClusterConfig createConfig(Path directory, AddressAllocator ports, boolean withBackup)
+  /** Returns a configuration with its data under {@code directory}; only sources without backup. */
+  ClusterConfig createConfig(
+      Path directory, AddressAllocator ports, boolean withBackup, Services services)
       throws IOException {
     Path dataRoot = directory.resolve(LocalCluster.DATA_DIRECTORY);
-    List<StandinConfig> standins = new ArrayList<>();
-    standins.addAll(createStandins("database", listShards(), hosts.database(), dataRoot, ports));
-    standins.addAll(createStandins("queue", listPartitions(), hosts.queue(), dataRoot, ports));
-    standins.addAll(
-        createStandins("objects", listObjectPartitions(), hosts.objects(), dataRoot, ports));
+    List<? extends SourceConfig> sources = services.createSources(this, dataRoot, ports);
     List<CoordinatorConfig> coordinators = new ArrayList<>();
     List<StandbyConfig> standbys = new ArrayList<>();
     List<AgentConfig> agents = new ArrayList<>();
@@ -209,16 +208,17 @@ public record ClusterPlan(
                 dataRoot,
                 ports));
       }
-      Map<String, Integer> groupsBySource = groups.assignSources(standins);
-      for (StandinConfig standin : standins) {
-        String agent = "agent-" + standin.name();
-        agents.add(
-            new AgentConfig(
-                agent,
-                standin.name(),
-                dataRoot.resolve(agent),
-                groupsBySource.get(standin.name()),
-                allocateAddressPair(ports, agent)));
+      Map<String, Integer> groupsBySource = groups.assignSources(sources);
+      for (SourceConfig source : sources) {
+        for (String agent : services.listAgentNames(source.name())) {
+          agents.add(
+              new AgentConfig(
+                  agent,
+                  source.name(),
+                  dataRoot.resolve(agent),
+                  groupsBySource.get(source.name()),
+                  allocateAddressPair(ports, agent)));
+        }
       }
       if (ports.getPlacement().emulatesLink()) {
         linkConfig = createLinkConfig(ports.allocateLoopbackAddress());
@@ -234,7 +234,7 @@ public record ClusterPlan(
         null,
         coordinators,
         standbys,
-        standins,
+        sources,
         agents,
         linkConfig,
         tlsDirectory == null ? null : new TlsConfig(tlsDirectory, null));
@@ -273,6 +273,16 @@ public record ClusterPlan(
     return ports.allocateAddress(name).port() == first.port() + 1
         ? first
         : allocateAddressPair(ports, name);
+  }
+
+  public List<StandinConfig> createStandins(Path dataRoot, AddressAllocator ports)
+      throws IOException {
+    List<StandinConfig> standins = new ArrayList<>();
+    standins.addAll(createStandins("database", listShards(), hosts.database(), dataRoot, ports));
+    standins.addAll(createStandins("queue", listPartitions(), hosts.queue(), dataRoot, ports));
+    standins.addAll(
+        createStandins("objects", listObjectPartitions(), hosts.objects(), dataRoot, ports));
+    return standins;
   }
 
   /** Assigns {@code streams} to {@code hostCount} stand-ins, round robin. */

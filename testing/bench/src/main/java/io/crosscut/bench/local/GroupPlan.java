@@ -3,6 +3,7 @@ package io.crosscut.bench.local;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.standin.StandinConfig;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,23 +36,24 @@ public record GroupPlan(int groupCount, Map<String, Double> bytesPerSByService) 
    * Gives each source, the busiest first, to the group with the fewest bytes. Returns the groups by
    * source name.
    */
-  Map<String, Integer> assignSources(List<StandinConfig> sources) {
+  Map<String, Integer> assignSources(List<? extends SourceConfig> sources) {
     Map<String, Integer> streamCounts =
         sources.stream()
             .collect(
                 Collectors.groupingBy(
-                    StandinConfig::service,
+                    SourceConfig::service,
                     Collectors.summingInt(source -> source.streams().size())));
-    // The added byte spreads idle sources too.
-    ToDoubleFunction<StandinConfig> bytesPerS =
+    // The added byte spreads idle sources too. A real source is named after its service.
+    ToDoubleFunction<SourceConfig> bytesPerS =
         source ->
             1
-                + bytesPerSByService.getOrDefault(source.service(), 0.0)
+                + bytesPerSByService.getOrDefault(
+                        source instanceof StandinConfig ? source.service() : source.name(), 0.0)
                     * source.streams().size()
                     / requireNonNull(streamCounts.get(source.service()));
     List<Double> groupBytesPerS = new ArrayList<>(Collections.nCopies(groupCount, 0.0));
     Map<String, Integer> groupsBySource = new HashMap<>();
-    for (StandinConfig source :
+    for (SourceConfig source :
         sources.stream().sorted(Comparator.comparingDouble(bytesPerS).reversed()).toList()) {
       int index = groupBytesPerS.indexOf(Collections.min(groupBytesPerS));
       groupBytesPerS.set(index, groupBytesPerS.get(index) + bytesPerS.applyAsDouble(source));

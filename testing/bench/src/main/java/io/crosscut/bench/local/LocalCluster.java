@@ -6,8 +6,12 @@ import io.crosscut.admin.process.NodeSupervisor;
 import io.crosscut.agent.spare.AgentWatchdog;
 import io.crosscut.bench.hosts.AddressAllocator;
 import io.crosscut.bench.hosts.Placement;
+import io.crosscut.bench.services.Services;
+import io.crosscut.bench.services.StandinServices;
 import io.crosscut.cli.CliExtension;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.Role;
+import io.crosscut.platform.UsageException;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -34,15 +38,17 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
   static final String DATA_DIRECTORY = "data";
 
   private final AddressAllocator ports;
+  private final Services services;
   private boolean isEmulated;
   private boolean timesAccesses;
   private Path standinConfigFile;
   private boolean isBackupHidden;
 
-  private LocalCluster(Path directory, Launcher launcher, AddressAllocator ports)
+  private LocalCluster(Path directory, Launcher launcher, AddressAllocator ports, Services services)
       throws IOException {
     super(directory, launcher);
     this.ports = ports;
+    this.services = services;
     standinConfigFile = getConfigFile();
   }
 
@@ -60,7 +66,14 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
       boolean withCertificates,
       Launcher launcher)
       throws IOException {
-    return create(directory, plan, withBackup, withCertificates, launcher, Placement.LOCAL);
+    return create(
+        directory,
+        plan,
+        withBackup,
+        withCertificates,
+        launcher,
+        Placement.LOCAL,
+        new StandinServices());
   }
 
   static LocalCluster create(
@@ -69,7 +82,8 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
       boolean withBackup,
       boolean withCertificates,
       Launcher launcher,
-      Placement placement)
+      Placement placement,
+      Services services)
       throws IOException {
     Path absoluteDirectory = directory.toAbsolutePath().normalize();
     AddressAllocator ports = new AddressAllocator(placement);
@@ -78,11 +92,19 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
       ConfigFiles.write(
           new SystemDisk(),
           getConfigFile(absoluteDirectory),
-          plan.createConfig(absoluteDirectory, ports, withBackup));
+          plan.createConfig(absoluteDirectory, ports, withBackup, services));
+      if (withBackup && plan.limits() != null && plan.limits().hasArchive()) {
+        if (placement.listHosts().size() > 1) {
+          throw new UsageException("topology.archive needs all standbys on one machine");
+        }
+        new LocalArchive(
+                absoluteDirectory, absoluteDirectory.resolve(DATA_DIRECTORY).resolve("archive"))
+            .addToConfig(ConfigFiles.read(getConfigFile(absoluteDirectory)));
+      }
       if (withCertificates) {
         CertificateAuthority.issueMissing(ConfigFiles.read(getConfigFile(absoluteDirectory)));
       }
-      return new LocalCluster(absoluteDirectory, launcher, ports);
+      return new LocalCluster(absoluteDirectory, launcher, ports, services);
     } catch (IOException | RuntimeException e) {
       ports.close();
       throw e;
@@ -92,7 +114,15 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
   /** Reads the configuration in {@code directory} and finds its running nodes. */
   public static LocalCluster open(Path directory, Launcher launcher) throws IOException {
     return new LocalCluster(
-        directory.toAbsolutePath().normalize(), launcher, new AddressAllocator(Placement.LOCAL));
+        directory.toAbsolutePath().normalize(),
+        launcher,
+        new AddressAllocator(Placement.LOCAL),
+        new StandinServices());
+  }
+
+  /** Returns the services that a new cluster was created with. */
+  public Services getServices() {
+    return services;
   }
 
   @Override
@@ -139,9 +169,7 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
     ConfigFiles.write(
         new SystemDisk(),
         standinConfigFile,
-        isHidden
-            ? deriveConfig(List.of(), getConfig().listSources(StandinConfig.class), List.of())
-            : getConfig());
+        isHidden ? deriveConfig(List.of(), getConfig().sources(), List.of()) : getConfig());
   }
 
   /** Appends {@code stream} to the table of the stand-in {@code name} in the configuration file. */
@@ -175,8 +203,7 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
             standbys.getFirst().diskLimitBytes(),
             getDirectory().resolve(DATA_DIRECTORY),
             ports));
-    ClusterConfig extended =
-        deriveConfig(standbys, getConfig().listSources(StandinConfig.class), getConfig().agents());
+    ClusterConfig extended = deriveConfig(standbys, getConfig().sources(), getConfig().agents());
     if (ports.getPlacement().tlsDirectory() == null) {
       CertificateAuthority.issueMissing(extended);
     }
@@ -193,7 +220,7 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
     replaceConfig(
         deriveConfig(
             getConfig().standbys(),
-            getConfig().listSources(StandinConfig.class),
+            getConfig().sources(),
             getConfig().agents().stream()
                 .map(
                     agent ->
@@ -258,7 +285,9 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
 
   /** Without {@code standbys}, the result has no part of the backup. */
   private ClusterConfig deriveConfig(
-      List<StandbyConfig> standbys, List<StandinConfig> standins, List<AgentConfig> agents) {
+      List<StandbyConfig> standbys,
+      List<? extends SourceConfig> sources,
+      List<AgentConfig> agents) {
     ClusterConfig config = getConfig();
     boolean withBackup = !standbys.isEmpty();
     return new ClusterConfig(
@@ -270,7 +299,7 @@ public final class LocalCluster extends NodeSupervisor implements Closeable {
         config.controlDirectory(),
         withBackup ? config.coordinators() : List.of(),
         standbys,
-        standins,
+        sources,
         agents,
         withBackup ? config.link() : null,
         config.tls());

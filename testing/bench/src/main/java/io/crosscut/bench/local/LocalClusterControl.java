@@ -4,6 +4,7 @@ import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.Launcher;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.platform.Address;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.system.SystemDisk;
@@ -13,6 +14,7 @@ import io.crosscut.protocol.config.HttpAddresses;
 import io.crosscut.standin.StandinConfig;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +33,8 @@ public final class LocalClusterControl {
    * One running node.
    *
    * @param dataDirectory null for the link emulator
-   * @param httpAddress where the node serves metrics and health; null for the link emulator
+   * @param httpAddress where the node serves metrics and health; null for the link emulator, and
+   *     for an agent that is not known to listen
    * @param spare true for the second process of an agent, which waits to replace the first
    */
   public record NodeProcess(
@@ -54,11 +57,21 @@ public final class LocalClusterControl {
    */
   public static List<NodeProcess> startCluster(Path directory, @Nullable Workload workload)
       throws IOException, InterruptedException {
+    return startCluster(directory, workload, null);
+  }
+
+  /** Also gives the cluster an archive in {@code archiveDirectory}, unless that is null. */
+  public static List<NodeProcess> startCluster(
+      Path directory, @Nullable Workload workload, @Nullable Path archiveDirectory)
+      throws IOException, InterruptedException {
     ClusterPlan plan =
         workload == null ? ClusterPlan.createDefault() : ClusterPlan.fromWorkload(workload, null);
     boolean isNew = !containsCluster(directory);
     if (isNew) {
       Directories.requireUnused(directory);
+      if (archiveDirectory != null) {
+        new LocalArchive(directory, archiveDirectory).requireUnusedDirectory();
+      }
       Files.createDirectories(directory);
     }
     try (Closeable _ = lockDirectory(directory);
@@ -71,6 +84,9 @@ public final class LocalClusterControl {
         requireStreams(cluster, plan);
       }
       requireUnmovedData(cluster);
+      if (archiveDirectory != null) {
+        new LocalArchive(directory, archiveDirectory).addToConfig(cluster.getConfig());
+      }
       List<LocalNode> stoppedNodes =
           cluster.listNodes().stream().filter(node -> cluster.findProcess(node).isEmpty()).toList();
       try {
@@ -150,16 +166,32 @@ public final class LocalClusterControl {
                                 node.role(),
                                 process.pid(),
                                 Objects.toString(node.dataDirectory(), null),
-                                findHttpAddress(cluster.getConfig(), node),
+                                findHttpAddress(cluster.getConfig(), node, process.pid()),
                                 cluster.isSpare(node))))
         .sorted(Comparator.comparing(NodeProcess::spare))
         .toList();
   }
 
-  private static @Nullable String findHttpAddress(ClusterConfig config, LocalNode node) {
-    return node.role() == Role.LINK
-        ? null
-        : HttpAddresses.listAddresses(config, config.getNode(node.name())).getFirst().toString();
+  private static @Nullable String findHttpAddress(ClusterConfig config, LocalNode node, long pid) {
+    if (node.role() == Role.LINK) {
+      return null;
+    }
+    List<Address> addresses = HttpAddresses.listAddresses(config, config.getNode(node.name()));
+    if (addresses.size() == 1) {
+      return addresses.getFirst().toString();
+    }
+    // Each process of an agent takes the first address that is free when it starts.
+    try {
+      Set<Integer> ports = TcpSockets.listListeningPorts(pid);
+      return addresses.stream()
+          .filter(address -> ports.contains(address.port()))
+          .findFirst()
+          .map(Address::toString)
+          .orElse(null);
+    } catch (IOException | UncheckedIOException _) {
+      // The process has ended, or belongs to another user.
+      return null;
+    }
   }
 
   private static void recordDirectory(Path directory) {

@@ -2,6 +2,11 @@ package io.crosscut.bench.local;
 
 import io.crosscut.admin.process.Launcher;
 import io.crosscut.bench.hosts.Placement;
+import io.crosscut.bench.services.RealServicesProvider;
+import io.crosscut.bench.services.ServerType;
+import io.crosscut.bench.services.Services;
+import io.crosscut.bench.services.StandinServices;
+import io.crosscut.platform.ResourceStack;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +27,7 @@ public final class Workspace implements Closeable {
   private final boolean temporary;
   private final Launcher launcher = new Launcher(Launcher.Lifetime.ATTACHED);
   private final Set<LocalCluster> clusters = new HashSet<>();
+  private final ResourceStack servers = new ResourceStack();
   private final Thread shutdownHook = new Thread(this::cleanUpAtShutdown, "workspace-cleanup");
   private boolean closed;
 
@@ -42,17 +48,35 @@ public final class Workspace implements Closeable {
   }
 
   public LocalCluster createCluster(ClusterPlan plan, boolean withBackup) throws IOException {
-    return createCluster(plan, withBackup, Placement.LOCAL);
+    return createCluster(plan, withBackup, Placement.LOCAL, new StandinServices());
+  }
+
+  /** Starts the servers of {@code type} that are no nodes of the cluster. */
+  public synchronized Services startServices(ServerType type, ClusterPlan plan)
+      throws IOException, InterruptedException {
+    requireOpen();
+    return type == ServerType.STANDIN
+        ? new StandinServices()
+        : registerServers(
+            RealServicesProvider.loadProvider()
+                .startServices(directory.resolve(LocalCluster.DATA_DIRECTORY), plan));
+  }
+
+  /** Makes the cleanup close {@code resource} before it deletes the data. */
+  public synchronized <T extends Closeable> T registerServers(T resource) throws IOException {
+    requireOpen();
+    return servers.add(resource);
   }
 
   public synchronized LocalCluster createCluster(
-      ClusterPlan plan, boolean withBackup, Placement placement) throws IOException {
+      ClusterPlan plan, boolean withBackup, Placement placement, Services services)
+      throws IOException {
     requireOpen();
     boolean withCertificates = withBackup && placement.tlsDirectory() == null;
     LocalCluster cluster =
         registerCluster(
             LocalCluster.create(
-                directory, plan, withBackup, withCertificates, launcher, placement));
+                directory, plan, withBackup, withCertificates, launcher, placement, services));
     // The runs of one hosts file share a cluster id, and one that was killed has left its blocks.
     cluster.deleteControlBlocks();
     return cluster;
@@ -114,6 +138,7 @@ public final class Workspace implements Closeable {
     }
     closed = true;
     launcher.close();
+    servers.close();
     for (LocalCluster cluster : clusters) {
       try (cluster) {
         cluster.deleteControlBlocks();

@@ -3,6 +3,7 @@ package io.crosscut.bench.run;
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.ClusterStatus;
 import io.crosscut.admin.ClusterStatus.NodeStatus;
+import io.crosscut.bench.services.Services;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.check.Observations;
 import io.crosscut.bench.workload.check.Observations.AgeSample;
@@ -45,9 +46,9 @@ public final class BackupObserver implements AutoCloseable {
   private volatile long savedEpoch;
   private volatile @Nullable ClusterStatus latestStatus;
 
-  public BackupObserver(ClusterConfig config) {
+  public BackupObserver(ClusterConfig config, Services services) {
     catalogs.add(new CatalogClient(config));
-    cuts = new CutLog(catalogs::getLast, config.getRetention());
+    cuts = new CutLog(catalogs::getLast, config.getRetention(), services);
   }
 
   /** Makes later requests use the replica groups of {@code config}. */
@@ -143,7 +144,7 @@ public final class BackupObserver implements AutoCloseable {
           cuts.listCuts().stream()
               .map(
                   cut ->
-                      CutLog.toMarkers(
+                      cuts.toMarkers(
                           cut,
                           Optional.ofNullable(nanosByOpenEpoch.higherEntry(cut.epoch()))
                               .map(Map.Entry::getValue)

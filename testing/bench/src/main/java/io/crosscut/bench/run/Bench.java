@@ -8,6 +8,7 @@ import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.local.Directories;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.local.Workspace;
+import io.crosscut.bench.services.ServerType;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.platform.UsageException;
@@ -57,6 +58,9 @@ public final class Bench {
     this.options = options;
     this.placement = placement;
     this.listener = listener;
+    if (options.services() == ServerType.REAL && placement.file() != null) {
+      throw new UsageException("--services real runs on one machine; omit --hosts");
+    }
     int clientCount = workload.getTopology().getClientProcesses();
     if (clientCount < placement.listLoadHosts().size()) {
       throw new UsageException(
@@ -103,7 +107,12 @@ public final class Bench {
   private <T> T runCluster(@Nullable Path directory, boolean withBackup, Evaluation<T> evaluation)
       throws IOException, InterruptedException {
     try (Workspace workspace = new Workspace(directory)) {
-      LocalCluster cluster = workspace.createCluster(plan, withBackup, placement);
+      if (options.services() == ServerType.REAL) {
+        listener.onStage("Starting PostgreSQL, Kafka and an S3 server");
+      }
+      LocalCluster cluster =
+          workspace.createCluster(
+              plan, withBackup, placement, workspace.startServices(options.services(), plan));
       if (placement.listHosts().size() > 1) {
         listener.onStage("Waiting for all " + placement.listHosts().size() + " hosts");
       }

@@ -1,5 +1,6 @@
 package io.crosscut.bench.run;
 
+import io.crosscut.bench.services.ServerType;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -21,4 +22,5 @@ public record BenchOptions(
     boolean withBackup,
     boolean comparesWithoutBackup,
     boolean isStrict,
-    boolean runsRestores) {}
+    boolean runsRestores,
+    ServerType services) {}

@@ -5,6 +5,7 @@ import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.fault.AppliedFault;
 import io.crosscut.bench.local.HostCounts;
 import io.crosscut.bench.stall.AccessTimes;
+import io.crosscut.bench.trace.CutTimeline;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.check.CheckedCounts;
 import io.crosscut.bench.workload.check.Observations;
@@ -16,7 +17,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The result of a run; docs/bench.md describes the fields. Null stands for "not measured". */
+/**
+ * The result of a run; docs/reference/reports.md describes the fields. Null stands for "not
+ * measured".
+ */
 public record BenchReport(
     String workload,
     double scale,
@@ -49,6 +53,7 @@ public record BenchReport(
     List<Observations.Gap> gaps,
     List<HistoryBreak> breaks,
     @Nullable Compaction compaction,
+    @Nullable CutTimeline cutTimeline,
     List<FreshnessResult> freshness,
     List<RestoreResult> restores,
     List<SkippedItems.Item> skipped,
@@ -68,6 +73,7 @@ public record BenchReport(
       @Nullable Integer coreCount,
       @Nullable Double cpuCores,
       @Nullable Double stolenCpuShare,
+      @Nullable Map<String, Double> cpuShares,
       @Nullable Double clockErrorMs,
       @Nullable Double lostAtS) {}
 
@@ -114,7 +120,12 @@ public record BenchReport(
     }
   }
 
-  /** One freshness window: the measured values, and the limits that the workload gave. */
+  /**
+   * One freshness window: the measured values, and the limits that the workload gave.
+   *
+   * @param serviceOutageMs the time for which a faulted, replicated service acknowledged no write;
+   *     only the two values after it include that time
+   */
   public record FreshnessResult(
       Schedule.Tier tier,
       double fromS,
@@ -122,6 +133,9 @@ public record BenchReport(
       double p99Ms,
       double maxMs,
       double maxGapBetweenCutsS,
+      double serviceOutageMs,
+      double p99WithOutagesMs,
+      double maxWithOutagesMs,
       FreshnessLimits limits,
       boolean passed) {}
 

@@ -5,6 +5,7 @@ import io.crosscut.admin.Cut;
 import io.crosscut.admin.DeltaReader;
 import io.crosscut.admin.RestorableCuts;
 import io.crosscut.admin.RestorePlan;
+import io.crosscut.bench.services.Services;
 import io.crosscut.bench.workload.check.Observations;
 import io.crosscut.bench.workload.check.Observations.CutMarkers;
 import io.crosscut.platform.UsageException;
@@ -24,13 +25,13 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The saved cuts as they were first listed, and their gaps and expiry. Thread-safe. */
 final class CutLog {
   private final Supplier<CatalogClient> catalog;
   private final Duration retention;
+  private final Services services;
   private final NavigableMap<Long, Cut> cuts = new TreeMap<>();
   private final List<Observations.Expiry> expiries = new ArrayList<>();
   private final EpochRecordCheck epochRecords = new EpochRecordCheck();
@@ -39,7 +40,8 @@ final class CutLog {
   private RestorableCuts restorable =
       new RestorableCuts(IntervalSet.EMPTY, Retention.NONE, CutFlags.NONE, LostCuts.NONE, false);
 
-  CutLog(Supplier<CatalogClient> catalog, Duration retention) {
+  CutLog(Supplier<CatalogClient> catalog, Duration retention, Services services) {
+    this.services = services;
     this.catalog = catalog;
     this.retention = retention;
   }
@@ -160,14 +162,8 @@ final class CutLog {
     return changedEpochs;
   }
 
-  static CutMarkers toMarkers(Cut cut, @Nullable Long endedNanos) {
-    return new CutMarkers(
-        cut.epoch(),
-        cut.streams().stream()
-            .collect(
-                Collectors.toUnmodifiableMap(
-                    Cut.StreamMarker::stream, marker -> (Long) marker.position())),
-        endedNanos);
+  CutMarkers toMarkers(Cut cut, @Nullable Long endedNanos) {
+    return new CutMarkers(cut.epoch(), services.readMarkerPositions(cut), endedNanos);
   }
 
   private void compareEpochRecords(IntervalSet.Range range) throws IOException {

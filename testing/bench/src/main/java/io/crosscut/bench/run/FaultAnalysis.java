@@ -29,6 +29,7 @@ final class FaultAnalysis {
   static final double MAX_LINK_OVERHEAD = 0.03;
 
   private static final double MAX_REACTION_S = 1;
+  private static final double MAX_MACHINE_FAULT_MS = 500;
 
   private final RunRecord run;
   private final FreshnessAnalysis freshness;
@@ -57,15 +58,22 @@ final class FaultAnalysis {
       return FaultResult.create(applied, maxWindowMs, null, List.of());
     }
     List<Requirement> requirements = new ArrayList<>();
+    if (run.context().nodeFaults().getServers().areReplicated()) {
+      requirements.add(
+          Requirement.requireAtMost(
+              "window_without_service_outage_ms",
+              freshness.measureMaxWithoutOutagesMs(period),
+              MAX_MACHINE_FAULT_MS));
+    }
     if (isIsolated(applied, period)) {
       boolean storesCut = maxWindowMs > 2 * freshness.getNormalLimitMs();
-      if (storesCut && blocksSourceHosts(applied)) {
+      if (storesCut && blocksSourceHosts(run, applied)) {
         requirements.addAll(checkBlockedHosts(applied, period));
       }
       if (period.contains(applied.getUndoneNanos())) {
         if (storesCut
             && !hasGap(period)
-            && (blocksSourceHosts(applied)
+            && (blocksSourceHosts(run, applied)
                 || applied.getFault().action() == Schedule.Action.SET_LINK)) {
           requirements.add(checkCatchUp(applied, period));
         }
@@ -112,7 +120,10 @@ final class FaultAnalysis {
         .anyMatch(gap -> firstEpoch < gap.firstEpoch() && gap.lastEpoch() < lastEpoch);
   }
 
-  private static boolean blocksSourceHosts(AppliedFault applied) {
+  private static boolean blocksSourceHosts(RunRecord run, AppliedFault applied) {
+    if (!run.context().nodeFaults().getServers().listSets().isEmpty()) {
+      return false;
+    }
     return switch (applied.getFault().action()) {
       case KILL, PAUSE, POWER_LOSS, DESTROY, PARTITION, DELAY_BACKUP_TRAFFIC ->
           applied.listNodes().stream()
@@ -175,7 +186,7 @@ final class FaultAnalysis {
             applied ->
                 Set.of(Schedule.Action.KILL, Schedule.Action.POWER_LOSS)
                         .contains(applied.getFault().action())
-                    && blocksSourceHosts(applied))
+                    && blocksSourceHosts(run, applied))
         .map(
             applied ->
                 new LoadAnalysis.Restart(

@@ -1,16 +1,23 @@
 package io.crosscut.bench.run;
 
 import io.crosscut.bench.ScheduleClock;
+import io.crosscut.bench.fault.AppliedFault;
+import io.crosscut.bench.fault.ServerNodes;
 import io.crosscut.bench.link.LinkSettings;
 import io.crosscut.bench.run.BenchReport.FreshnessLimits;
 import io.crosscut.bench.run.BenchReport.FreshnessResult;
+import io.crosscut.bench.services.ServerSet;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.check.LossWindow;
 import io.crosscut.bench.workload.check.Percentiles;
+import io.crosscut.bench.workload.check.ServiceOutages;
+import io.crosscut.bench.workload.generator.LoadGenerator;
 import io.crosscut.protocol.config.ClusterConfig;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +29,8 @@ final class FreshnessAnalysis {
   private final RunRecord run;
   private final LossWindow lossWindow;
   private final ScheduleClock clock;
+  private final ServiceOutages outages;
+  private final LossWindow windowWithoutOutages;
 
   /** The backup is behind while the loss window exceeds this. */
   private final double normalLimitMs;
@@ -30,10 +39,56 @@ final class FreshnessAnalysis {
     this.run = run;
     this.lossWindow = lossWindow;
     clock = run.context().clock();
+    outages = findOutages(run);
+    windowWithoutOutages = lossWindow.subtractOutages(outages);
     ClusterConfig config = run.context().cluster().getConfig();
     LinkSettings link = run.link().getSettingsAt(Long.MIN_VALUE);
     normalLimitMs =
         config.getEpochInterval().toMillis() + link.rttMs() + link.jitterMs() + NORMAL_MARGIN_MS;
+  }
+
+  /**
+   * Only replicated servers are excused, from a fault of theirs until they have had time to
+   * recover.
+   */
+  private static ServiceOutages findOutages(RunRecord run) {
+    ServerNodes servers = run.context().nodeFaults().getServers();
+    LoadGenerator generator = run.context().generator();
+    if (!servers.areReplicated() || generator == null) {
+      return ServiceOutages.NONE;
+    }
+    List<Interval> outages = new ArrayList<>();
+    for (ServerSet set : servers.listSets()) {
+      List<Interval> faults =
+          run.faults().stream()
+              .filter(AppliedFault::affectsService)
+              .filter(
+                  applied ->
+                      servers.selectServers(applied.listNodes()).stream()
+                          .map(servers::getSet)
+                          .anyMatch(set::equals))
+              .map(
+                  applied ->
+                      new Interval(
+                          applied.getAppliedNanos(),
+                          (applied.getUndoneNanos() == Long.MAX_VALUE
+                                  ? applied.getAppliedNanos()
+                                  : applied.getUndoneNanos())
+                              + TimeUnit.SECONDS.toNanos(Schedule.SERVICE_RECOVERY_S)))
+              .toList();
+      outages.addAll(
+          ServiceOutages.findOutages(
+              generator.getHistory(), set.type(), faults, run.loadEndNanos()));
+    }
+    return new ServiceOutages(outages);
+  }
+
+  /** Returns the greatest loss window without the time for which a faulted service was down. */
+  double measureMaxWithoutOutagesMs(Interval interval) {
+    return windowWithoutOutages
+        .measureLoss(List.of(outages.toAvailableInterval(interval)))
+        .windowMs()
+        .max();
   }
 
   LossWindow.Summary measureRun() {
@@ -101,8 +156,12 @@ final class FreshnessAnalysis {
               "it covers no time before the loss of the region");
       return Optional.empty();
     }
+    Interval interval = new Interval(clock.toNanos(window.fromS()), clock.toNanos(toS));
+    Interval available = outages.toAvailableInterval(interval);
     LossWindow.Summary summary =
-        lossWindow.measureFreshness(clock.toNanos(window.fromS()), clock.toNanos(toS));
+        windowWithoutOutages.measureFreshness(available.fromNanos(), available.toNanos());
+    Percentiles totalMs =
+        lossWindow.measureFreshness(interval.fromNanos(), interval.toNanos()).windowMs();
     Percentiles windowMs = summary.windowMs();
     boolean passed =
         isWithin(windowMs.p99(), window.p99Ms())
@@ -116,6 +175,9 @@ final class FreshnessAnalysis {
             windowMs.p99(),
             windowMs.max(),
             summary.maxGapBetweenCutsS(),
+            outages.measureOutageMs(interval),
+            totalMs.p99(),
+            totalMs.max(),
             new FreshnessLimits(window.p99Ms(), window.maxMs(), window.maxGapBetweenCutsS()),
             passed));
   }

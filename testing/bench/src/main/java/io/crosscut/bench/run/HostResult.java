@@ -2,6 +2,7 @@ package io.crosscut.bench.run;
 
 import io.crosscut.bench.fault.AppliedFault;
 import io.crosscut.bench.stall.AccessTimes;
+import io.crosscut.bench.trace.NodeTrace;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.generator.LoadSummary;
 import io.crosscut.bench.workload.generator.WriteCounts;
@@ -27,6 +28,7 @@ record HostResult(
     List<String> crashes,
     List<ReplacedAgent> replacedAgents,
     List<SkippedItems.Item> skipped,
+    List<NodeTrace> traces,
     @Nullable Load load) {
   /** An agent process that ended by SIGKILL, although the runner had not sent it. */
   record ReplacedAgent(String name, long nanos) {}

@@ -6,6 +6,8 @@ import io.crosscut.bench.fault.FaultContext;
 import io.crosscut.bench.hosts.HostExchange;
 import io.crosscut.bench.hosts.Placement;
 import io.crosscut.bench.stall.AccessTimes;
+import io.crosscut.bench.trace.CutTimeline;
+import io.crosscut.bench.trace.CutTimelineBuilder;
 import io.crosscut.bench.workload.check.Interval;
 import io.crosscut.bench.workload.generator.LoadReport;
 import io.crosscut.bench.workload.generator.LoadSummary;
@@ -111,6 +113,11 @@ final class HostResults {
     return new ResourceUsage(streamResults().map(HostResult::resources).toList());
   }
 
+  Optional<CutTimeline> buildCutTimeline(long fromNanos, long toNanos) {
+    return CutTimelineBuilder.buildTimeline(
+        streamResults().flatMap(result -> result.traces().stream()).toList(), fromNanos, toNanos);
+  }
+
   AccessTimes mergeAccessTimes() {
     return streamResults().map(HostResult::accessTimes).reduce(AccessTimes::addTimes).orElseThrow();
   }
@@ -169,7 +176,8 @@ final class HostResults {
                       .toList(),
                   samples.map(ResourceSampler.Samples::coreCount).orElse(null),
                   samples.map(own -> own.computeTotalCores(fromNanos, toNanos)).orElse(null),
-                  samples.map(ResourceSampler.Samples::stolenCpuShare).orElse(null),
+                  samples.map(own -> own.cpuShares().get("steal")).orElse(null),
+                  samples.map(ResourceSampler.Samples::cpuShares).orElse(null),
                   result.map(own -> own.clockErrorNanos() / 1e6).orElse(null),
                   findLoss(host)
                       .map(

@@ -19,6 +19,7 @@ import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.local.Workspace;
 import io.crosscut.bench.stall.AccessTimes;
+import io.crosscut.bench.trace.NodeTrace;
 import io.crosscut.bench.workload.FaultTarget.Kind;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.Workload;
@@ -28,10 +29,12 @@ import io.crosscut.bench.workload.generator.LoadGenerator;
 import io.crosscut.bench.workload.generator.LoadShare;
 import io.crosscut.bench.workload.history.History;
 import io.crosscut.platform.Role;
+import io.crosscut.protocol.CutTrace;
 import io.crosscut.protocol.config.LinkConfig;
-import io.crosscut.standin.ServiceDirectories;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +92,7 @@ final class HostRun {
   }
 
   <T> T runAndEvaluate(Bench.Evaluation<T> evaluation) throws IOException, InterruptedException {
-    skipped.addUnsupportedSettings(workload, plan, placement);
+    skipped.addUnsupportedSettings(workload, plan, placement, options.services());
     if (!options.runsRestores()) {
       skipped.addItem("restores", "--no-restore");
     }
@@ -104,7 +107,9 @@ final class HostRun {
     try (LoadGenerator generator = createGenerator();
         LinkClient link = linkConfig == null ? null : new LinkClient(linkConfig.controlAddress());
         BackupObserver observer =
-            withBackup && placement.isObserver() ? new BackupObserver(cluster.getConfig()) : null) {
+            withBackup && placement.isObserver()
+                ? new BackupObserver(cluster.getConfig(), cluster.getServices())
+                : null) {
       if (observer != null) {
         observer.start();
       }
@@ -154,7 +159,7 @@ final class HostRun {
     return effects;
   }
 
-  private @Nullable LoadGenerator createGenerator() {
+  private @Nullable LoadGenerator createGenerator() throws IOException {
     List<String> loadHosts = placement.listLoadHosts();
     int index = loadHosts.indexOf(placement.ownHost());
     return index < 0
@@ -162,7 +167,7 @@ final class HostRun {
         : LoadGenerator.createWithHistory(
             workload,
             new LoadShare(index, loadHosts.size()),
-            ServiceDirectories.fromConfig(cluster.getConfig()));
+            cluster.getServices().createDriver(cluster.getConfig()));
   }
 
   /**
@@ -210,7 +215,7 @@ final class HostRun {
         scheduledTasks.startTask("restores", () -> runRestores(restores, faults, context.clock()));
       }
       awaitEndOfLoad(faults, context);
-      resources.sampleStolenTime();
+      resources.sampleCpuShares();
       exchange.shareValue(
           "end",
           Boolean.class,
@@ -331,6 +336,7 @@ final class HostRun {
                         agent.name(), clock.toObserverNanos(agent.nanos())))
             .toList(),
         skipped.listItems(),
+        readTraces(clock),
         generator == null
             ? null
             : new HostResult.Load(
@@ -338,6 +344,16 @@ final class HostRun {
                 clock.toObserverNanos(generator.getEndNanos()),
                 generator.getUnfinishedUploadBytes(),
                 generator.getWriteCounts()));
+  }
+
+  private List<NodeTrace> readTraces(ClockMapping clock) throws IOException {
+    List<NodeTrace> traces = new ArrayList<>();
+    for (LocalNode node : cluster.listNodes()) {
+      if (CutTrace.IS_ENABLED && Files.exists(cluster.getLogFile(node))) {
+        traces.add(NodeTrace.readLog(node.name(), cluster.getLogFile(node), clock));
+      }
+    }
+    return traces;
   }
 
   private void awaitEndOfLoad(FaultScheduler faults, FaultContext context)

@@ -9,6 +9,7 @@ import io.crosscut.bench.run.BenchReport.FaultResult;
 import io.crosscut.bench.run.BenchReport.FreshnessResult;
 import io.crosscut.bench.run.BenchReport.LinkFigures;
 import io.crosscut.bench.run.BenchReport.RestoreResult;
+import io.crosscut.bench.services.ServerType;
 import io.crosscut.bench.stall.AccessTimes;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.check.AnnouncedCutsCheck;
@@ -23,6 +24,7 @@ import io.crosscut.bench.workload.check.Observations;
 import io.crosscut.bench.workload.check.Observations.AgeSample;
 import io.crosscut.bench.workload.check.Percentiles;
 import io.crosscut.bench.workload.check.ViolationType;
+import io.crosscut.bench.workload.generator.LoadGenerator;
 import io.crosscut.bench.workload.generator.LoadReport;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
@@ -139,6 +141,7 @@ final class ReportBuilder {
         observer == null ? List.of() : observer.getCuts().listGaps(),
         observer == null ? List.of() : observer.getCuts().getRestorableCuts().breaks(),
         backup.compaction(),
+        run.hosts().buildCutTimeline(fromNanos, toNanos).orElse(null),
         backup.freshness(),
         backup.restores(),
         skipped.listItems(),
@@ -172,6 +175,10 @@ final class ReportBuilder {
             run.hosts().mergeQuorumOutages(),
             run.context().hasStandbyQuorum());
     List<Cut> cuts = observer.getCuts().listCuts();
+    LoadGenerator generator = run.context().generator();
+    if (generator != null) {
+      run.context().cluster().getServices().resolvePositions(generator.getHistory(), cuts);
+    }
     checkCutsAreUnchanged(observer);
     checkEpochRecords(observer.getCuts().listConflictingEpochs());
     AnnouncedCutsCheck cutsCheck = new AnnouncedCutsCheck(observations);
@@ -186,6 +193,11 @@ final class ReportBuilder {
     addCheckedCounts(announced.checked());
     if (observations.cuts().isEmpty()) {
       findings.addError("no cut was saved, so nothing could be checked");
+    }
+    if (run.context().nodeFaults().getServers().areReplicated()) {
+      for (HistoryBreak flag : observer.getCuts().getRestorableCuts().breaks()) {
+        findings.addError("cuts are flagged although the services are replicated: " + flag);
+      }
     }
     List<RestoreResult> restores = new ArrayList<>();
     for (int index = 0; index < run.completedRestores().size(); index++) {
@@ -419,7 +431,9 @@ final class ReportBuilder {
         Findings.WRITE_STALL,
         accessTimes.stallCount(),
         "a service waited up to " + accessTimes.maxWaitMs() + " ms for its control block");
-    if (accessTimes.accessCount() == 0) {
+    if (run.context().cluster().getServices().getType() == ServerType.REAL) {
+      skipped.addItem("direct write_stall check", "unmodified servers have no control block");
+    } else if (accessTimes.accessCount() == 0) {
       skipped.addItem("write_stall check", "no stand-in reported its control-block accesses");
     }
     stallComparedWriteCount =

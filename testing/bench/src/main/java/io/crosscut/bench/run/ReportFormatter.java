@@ -69,6 +69,12 @@ public final class ReportFormatter {
     if (report.reportedAgeMs() != null) {
       text.append(formatRow("Reported age", formatPercentiles(report.reportedAgeMs())));
     }
+    if (report.cutTimeline() != null) {
+      report
+          .cutTimeline()
+          .formatLines()
+          .forEach(line -> text.append(formatRow("Cut timeline", line)));
+    }
     if (report.link() != null) {
       text.append(formatRow("Link", formatLink(report.link(), report.bandwidthBoundMs())));
     }
@@ -269,13 +275,21 @@ public final class ReportFormatter {
   private static String formatFreshness(FreshnessResult window) {
     return String.format(
         Locale.ROOT,
-        "%s, %.0f to %.0f s: p99 %.0f ms, max %.0f ms, longest gap %.2f s: %s",
+        "%s, %.0f to %.0f s: p99 %.0f ms, max %.0f ms, longest gap %.2f s%s: %s",
         window.tier(),
         window.fromS(),
         window.toS(),
         window.p99Ms(),
         window.maxMs(),
         window.maxGapBetweenCutsS(),
+        window.serviceOutageMs() == 0
+            ? ""
+            : String.format(
+                Locale.ROOT,
+                " (with the services' outages of %.0f ms: p99 %.0f ms, max %.0f ms)",
+                window.serviceOutageMs(),
+                window.p99WithOutagesMs(),
+                window.maxWithOutagesMs()),
         window.passed() ? "passed" : "MISSED");
   }
 

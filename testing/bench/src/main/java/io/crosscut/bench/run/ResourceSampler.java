@@ -8,6 +8,7 @@ import io.crosscut.admin.process.ProcessInspector;
 import io.crosscut.bench.hosts.ClockMapping;
 import io.crosscut.bench.local.Directories;
 import io.crosscut.bench.local.LocalCluster;
+import io.crosscut.bench.services.Services;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.SystemClock;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Samples the CPU time, memory and disk use of this host's processes, by role. */
 final class ResourceSampler {
@@ -31,18 +33,20 @@ final class ResourceSampler {
   /** The pseudo-role of the process that generates the load and checks it. */
   private static final String RUNNER = "runner";
 
-  private static final int STEAL_COLUMN = 7;
+  /** The first columns of /proc/stat. */
+  private static final List<String> CPU_STATES =
+      List.of("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal");
 
   /**
    * The samples of one host.
    *
    * @param bootId equal on hosts that share a machine
-   * @param stolenCpuShare the share of its CPU time that a hypervisor withheld
+   * @param cpuShares the share of its CPU time in each of {@link #CPU_STATES}
    */
   record Samples(
       UUID bootId,
       int coreCount,
-      double stolenCpuShare,
+      Map<String, Double> cpuShares,
       NavigableMap<Long, Map<String, Long>> cpuNanosByTime,
       Map<String, Long> peakRssBytes,
       Map<String, List<Long>> rssBytesBySecond,
@@ -85,7 +89,7 @@ final class ResourceSampler {
   private final Map<String, List<Long>> diskBytesBySecond = new TreeMap<>();
 
   private final long[] initialCpuTicks = readCpuTicks();
-  private double stolenCpuShare;
+  private final Map<String, Double> cpuShares = new TreeMap<>();
 
   ResourceSampler(LocalCluster cluster) throws IOException {
     this.cluster = cluster;
@@ -103,6 +107,13 @@ final class ResourceSampler {
           .ifPresent(process -> sampleProcess(node.role().toString(), process));
     }
 
+    for (Services.Server server : cluster.getServices().listServers()) {
+      // The replicas of a service, named SERVICE-N, count as one role.
+      String role = server.name().split("-", 2)[0];
+      ProcessHandle.of(server.pid()).stream()
+          .flatMap(process -> Stream.concat(Stream.of(process), process.children()))
+          .forEach(process -> sampleProcess(role, process));
+    }
     cpuNanosByTime.put(System.nanoTime(), Map.copyOf(totalCpuNanos));
   }
 
@@ -125,11 +136,14 @@ final class ResourceSampler {
     }
   }
 
-  /** Measures the stolen CPU time from the creation of this sampler until now. */
-  synchronized void sampleStolenTime() throws IOException {
+  /** Measures the states of the CPUs from the creation of this sampler until now. */
+  synchronized void sampleCpuShares() throws IOException {
     long[] ticks = readCpuTicks();
     Arrays.setAll(ticks, column -> ticks[column] - initialCpuTicks[column]);
-    stolenCpuShare = (double) ticks[STEAL_COLUMN] / Math.max(1, Arrays.stream(ticks).sum());
+    double totalTicks = Math.max(1, Arrays.stream(ticks).sum());
+    for (int column = 0; column < ticks.length; column++) {
+      cpuShares.put(CPU_STATES.get(column), ticks[column] / totalTicks);
+    }
   }
 
   synchronized Samples getSamples(ClockMapping clock) {
@@ -139,18 +153,18 @@ final class ResourceSampler {
     return new Samples(
         new SystemClock().getBootId(),
         Runtime.getRuntime().availableProcessors(),
-        stolenCpuShare,
+        cpuShares,
         converted,
         peakRssBytes,
         rssBytesBySecond,
         diskBytesBySecond);
   }
 
-  /** Returns the columns of the first line of /proc/stat, up to that of the stolen time. */
+  /** Returns the ticks of all CPUs in each of {@link #CPU_STATES}. */
   private static long[] readCpuTicks() throws IOException {
     return Arrays.stream(Files.readAllLines(Path.of("/proc/stat")).getFirst().split(" +", -1))
         .skip(1)
-        .limit(STEAL_COLUMN + 1)
+        .limit(CPU_STATES.size())
         .mapToLong(Long::parseLong)
         .toArray();
   }

@@ -29,8 +29,10 @@ final class RestoreCommandRunner {
 
   private final Launcher launcher;
   private final Path configFile;
+  private final List<String> destinationOptions;
 
-  RestoreCommandRunner(Launcher launcher, Path configFile) {
+  RestoreCommandRunner(Launcher launcher, Path configFile, List<String> destinationOptions) {
+    this.destinationOptions = destinationOptions;
     this.launcher = launcher;
     this.configFile = configFile;
   }
@@ -78,6 +80,7 @@ final class RestoreCommandRunner {
                 "--output",
                 outputDirectory.toString(),
                 "--json"));
+    arguments.addAll(destinationOptions);
     Files.deleteIfExists(getOutputFile(outputDirectory));
     if (!standbys.isEmpty()) {
       arguments.addAll(List.of("--from", String.join(",", standbys)));

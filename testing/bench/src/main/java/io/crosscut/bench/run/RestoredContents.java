@@ -3,15 +3,16 @@ package io.crosscut.bench.run;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.bench.hosts.HostExchange;
+import io.crosscut.bench.services.RestoreDestination;
 import io.crosscut.bench.workload.ChainSpec;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.bench.workload.check.RecordBatch;
+import io.crosscut.bench.workload.check.RecordBatcher;
 import io.crosscut.bench.workload.check.RestoredCut;
-import io.crosscut.bench.workload.check.RestoredCutReader;
 import io.crosscut.bench.workload.history.History;
-import io.crosscut.standinclient.ServiceDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,22 +56,27 @@ final class RestoredContents {
   }
 
   /** Reads cut {@code epoch} from {@code services}, and returns the index of this attempt. */
-  int distributeCut(long epoch, ServiceDirectory services, boolean resumeConsumers)
+  int distributeCut(
+      long epoch, RestoreDestination services, Path outputDirectory, boolean resumeConsumers)
       throws IOException, InterruptedException {
     int attemptIndex = attemptCount++;
     List<String> hosts = List.copyOf(runIdsByHost.keySet());
-    RestoredCutReader.readRecords(
-        services,
+    services.readRecords(
+        outputDirectory,
         consumers,
         resumeConsumers,
-        List.copyOf(runIdsByHost.values()),
-        (batch, index) -> {
-          try {
-            exchange.sendValue(hosts.get(index), KEY, new Delivery(attemptIndex, epoch, batch));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+        stream ->
+            new RecordBatcher(
+                stream,
+                List.copyOf(runIdsByHost.values()),
+                (batch, index) -> {
+                  try {
+                    exchange.sendValue(
+                        hosts.get(index), KEY, new Delivery(attemptIndex, epoch, batch));
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                }));
     return attemptIndex;
   }
 

@@ -133,8 +133,14 @@ final class RunRequirements {
             run.resources().listRssBytesBySecond().get(role.toString()),
             getLoadS() * 2 / 3,
             MEMORY_MARGIN_MB);
-        checkGrowth(
-            role + "_disk_mb", diskBytes.get(role.toString()), getLoadS() * 2 / 3, DISK_MARGIN_MB);
+        // With an archive, the sources may outgrow the standbys.
+        if (role != Role.STANDIN || !topology.hasArchive()) {
+          checkGrowth(
+              role + "_disk_mb",
+              diskBytes.get(role.toString()),
+              getLoadS() * 2 / 3,
+              DISK_MARGIN_MB);
+        }
       }
     }
   }

@@ -10,9 +10,9 @@ import io.crosscut.bench.fault.FaultScheduler;
 import io.crosscut.bench.local.Directories;
 import io.crosscut.bench.local.LocalCluster;
 import io.crosscut.bench.local.Workspace;
+import io.crosscut.bench.services.RestoreDestination;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.platform.Role;
-import io.crosscut.standin.ServiceDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ final class ScheduledRestores {
   private final RestoredContents contents;
   private final Findings findings;
   private final BenchListener listener;
-  private final RestoreCommandRunner command;
+
   private final SplittableRandom random;
   private final List<CompletedRestore> completedRestores = new ArrayList<>();
 
@@ -72,7 +72,7 @@ final class ScheduledRestores {
     this.contents = contents;
     this.findings = findings;
     this.listener = listener;
-    command = new RestoreCommandRunner(workspace.getLauncher(), context.cluster().getConfigFile());
+
     random = new SplittableRandom(context.workload().getSeed());
   }
 
@@ -127,7 +127,10 @@ final class ScheduledRestores {
     long epoch = observer.getSavedEpoch() + (savesCuts ? UNSAVED_EPOCH_MARGIN : 1);
     Path directory = workspace.createRestoreDirectory();
     Path outputDirectory = directory.resolve("output");
-    RestoreCommandRunner.Outcome outcome = command.runRestore(epoch, List.of(), outputDirectory);
+    RestoreCommandRunner.Outcome outcome;
+    try (RestoreDestination destination = createDestination(directory)) {
+      outcome = createCommand(destination).runRestore(epoch, List.of(), outputDirectory);
+    }
     if (epoch <= observer.getSavedEpoch()) {
       context
           .skipped()
@@ -149,6 +152,18 @@ final class ScheduledRestores {
               + outcome.errorText());
     }
     Directories.deleteRecursively(directory);
+  }
+
+  private RestoreDestination createDestination(Path directory)
+      throws IOException, InterruptedException {
+    return context.cluster().getServices().createDestination(workspace, directory);
+  }
+
+  private RestoreCommandRunner createCommand(RestoreDestination destination) {
+    return new RestoreCommandRunner(
+        workspace.getLauncher(),
+        context.cluster().getConfigFile(),
+        destination.listRestoreOptions());
   }
 
   private List<Long> selectEpochs(String selector) {
@@ -242,7 +257,7 @@ final class ScheduledRestores {
    * would.
    */
   private RestoreCommandRunner.Outcome runRestore(
-      long epoch, List<String> standbys, Path outputDirectory)
+      RestoreCommandRunner command, long epoch, List<String> standbys, Path outputDirectory)
       throws IOException, InterruptedException {
     while (true) {
       long startNanos = System.nanoTime();
@@ -276,20 +291,37 @@ final class ScheduledRestores {
             + (standbys.isEmpty() ? "" : " from " + String.join(", ", standbys)));
     Path directory = workspace.createRestoreDirectory();
     Path outputDirectory = directory.resolve("output");
-    boolean wasKilled =
-        killAtBytes != null
-            && command.interruptRestore(epoch, standbys, outputDirectory, killAtBytes);
-    if (killAtBytes != null && !wasKilled) {
-      context
-          .skipped()
-          .addItem("kill_restore_at_fraction for cut " + epoch, "the restore ended first");
-      Directories.deleteRecursively(outputDirectory);
+    try (RestoreDestination destination = createDestination(directory)) {
+      if (killAtBytes == null
+          || createCommand(destination)
+              .interruptRestore(epoch, standbys, outputDirectory, killAtBytes)) {
+        return completeRestore(
+            restore, selector, epoch, standbys, killAtBytes != null, destination, outputDirectory);
+      }
+    } finally {
+      Directories.deleteRecursively(directory);
     }
-    RestoreCommandRunner.Outcome outcome = runRestore(epoch, standbys, outputDirectory);
+    context
+        .skipped()
+        .addItem("kill_restore_at_fraction for cut " + epoch, "the restore ended first");
+    return restoreAndReadCut(restore, selector, epoch, standbys, null);
+  }
+
+  /** Runs or resumes a restore, and reads it back. Returns false if the cut had expired. */
+  private boolean completeRestore(
+      Schedule.Restore restore,
+      String selector,
+      long epoch,
+      List<String> standbys,
+      boolean wasKilled,
+      RestoreDestination destination,
+      Path outputDirectory)
+      throws IOException, InterruptedException {
+    RestoreCommandRunner.Outcome outcome =
+        runRestore(createCommand(destination), epoch, standbys, outputDirectory);
     RestoreCommandRunner.Summary summary = outcome.summary();
     if (outcome.exitCode() == RestoreCommandRunner.EXIT_USAGE
         && epoch < observer.getCuts().refreshCuts().retention().floorEpoch()) {
-      Directories.deleteRecursively(directory);
       return false;
     }
     if (summary == null && !context.hasStandbyQuorum()) {
@@ -308,14 +340,10 @@ final class ScheduledRestores {
     } else {
       listener.onStage("Starting the services on cut " + epoch + " and reading everything back");
       long outputBytes = Directories.measureBytes(outputDirectory);
-      LocalCluster restored = workspace.openRestoredCluster(outputDirectory);
       try {
-        ClusterReadiness.startAndAwait(restored);
         int attemptIndex =
             contents.distributeCut(
-                epoch,
-                ServiceDirectories.fromConfig(restored.getConfig()),
-                restore.isResumeConsumers());
+                epoch, destination, outputDirectory, restore.isResumeConsumers());
         completedRestores.add(
             new CompletedRestore(
                 selector,
@@ -329,11 +357,8 @@ final class ScheduledRestores {
         findings.addViolation(
             Findings.DURABILITY,
             "the services restored from cut " + epoch + " do not work: " + e.getMessage());
-      } finally {
-        workspace.discardCluster(restored);
       }
     }
-    Directories.deleteRecursively(directory);
     return true;
   }
 

@@ -2,6 +2,7 @@ package io.crosscut.bench.run;
 
 import io.crosscut.bench.hosts.Placement;
 import io.crosscut.bench.local.ClusterPlan;
+import io.crosscut.bench.services.ServerType;
 import io.crosscut.bench.workload.ChainSpec;
 import io.crosscut.bench.workload.Schedule;
 import io.crosscut.bench.workload.Workload;
@@ -48,16 +49,16 @@ public final class SkippedItems {
   }
 
   /** Adds the settings of {@code workload} that a run of {@code plan} does not apply. */
-  void addUnsupportedSettings(Workload workload, ClusterPlan plan, Placement placement) {
+  void addUnsupportedSettings(
+      Workload workload, ClusterPlan plan, Placement placement, ServerType servers) {
+    addServiceLimits(workload, servers);
     if (placement.emulatesLink()) {
       addPacketSettings(
           workload.getLink().lossPercent(), workload.getLink().mtu(), null, key -> "link." + key);
     } else {
       addItem("link", NO_EMULATOR_REASON);
     }
-    if (Objects.equals(workload.getTopology().sourceReplicas(), 3)) {
-      addItem("topology.source_replicas", "each stand-in has one replica");
-    }
+
     workload
         .data()
         .forEach(
@@ -92,6 +93,30 @@ public final class SkippedItems {
             "division of chain " + chain.name() + " among the load hosts",
             "the chains of a consumed topic run on the first load host");
       }
+    }
+  }
+
+  /** Adds the settings of {@code workload} that services of {@code type} do not apply. */
+  private void addServiceLimits(Workload workload, ServerType type) {
+    Workload.TopologySpec topology = workload.getTopology();
+    if (type == ServerType.STANDIN && Objects.equals(topology.sourceReplicas(), 3)) {
+      addItem("topology.source_replicas", "the stand-ins have no replicas; use --services real");
+    }
+    if (type == ServerType.STANDIN) {
+      return;
+    }
+    if (topology.getMinSourceHosts() > 3) {
+      addItem("topology.min_source_hosts", "--services real has one source for each service");
+    }
+    addItem(
+        "age_understated check of objects",
+        "the age covers an object from its journal entry; the loss window counts it from its"
+            + " write");
+    if (topology.queueRetentionS() != null) {
+      addItem("topology.queue_retention_s", "the Kafka topics keep their default retention");
+    }
+    if (topology.backlogLimitBytes() != null) {
+      addItem("topology.backlog_limit_bytes", "the servers' own retention limits the backlog");
     }
   }
 

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The content of a workload file; docs/workloads.md describes the keys. */
+/** The content of a workload file; docs/reference/workloads.md describes the keys. */
 public record Workload(
     @Nullable String name,
     @Nullable Long seed,
@@ -52,7 +52,7 @@ public record Workload(
     return requireNonNullElse(
         topology,
         new TopologySpec(
-            null, Map.of(), null, null, null, null, null, null, null, null, null, null));
+            null, Map.of(), null, null, null, null, null, null, null, null, null, null, null));
   }
 
   public LinkSpec getLink() {
@@ -122,7 +122,12 @@ public record Workload(
       @Nullable Double backlogLimitBytes,
       @Nullable Double backupStartsAtS,
       @Nullable Integer replicaGroups,
-      @Nullable Integer sourceReplicas) {
+      @Nullable Integer sourceReplicas,
+      @Nullable Boolean archive) {
+    public boolean hasArchive() {
+      return Boolean.TRUE.equals(archive);
+    }
+
     public int getReplicaGroups() {
       return requireNonNullElse(replicaGroups, 1);
     }
@@ -160,7 +165,8 @@ public record Workload(
           scaleValue(backlogLimitBytes, factor),
           backupStartsAtS,
           replicaGroups,
-          sourceReplicas);
+          sourceReplicas,
+          archive);
     }
   }
 

@@ -45,9 +45,10 @@ class TargetResolverTest {
       resolver =
           new TargetResolver(
               cluster.getConfig(),
-              PLAN.listStreams(),
+              new StandinTargets(
+                  cluster.getConfig(), PLAN.listStreams(), node -> node.instance() == 0),
+              cluster.listNodes(),
               2,
-              node -> node.instance() == 0,
               () -> Optional.of("coordinator-2"),
               () -> Map.of("db/3", 50L, "db/0", 40L, "db/2", 40L, "queue/events/1", 60L),
               new Random(1));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.admin.process.Launcher;
 import io.crosscut.bench.hosts.AddressAllocator;
 import io.crosscut.bench.hosts.Placement;
+import io.crosscut.bench.services.StandinServices;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.connector.Connectors;
 import io.crosscut.platform.Role;
@@ -99,7 +100,8 @@ class ClusterPlanTest {
             null,
             new GroupPlan(2, GroupPlan.fromWorkload(PEAK).bytesPerSByService()));
     try (AddressAllocator ports = new AddressAllocator(Placement.LOCAL)) {
-      ClusterConfig config = plan.createConfig(Path.of("cluster"), ports, true);
+      ClusterConfig config =
+          plan.createConfig(Path.of("cluster"), ports, true, new StandinServices());
       assertThat(config.agents())
           .as("36, 60 and 80 MB/s")
           .extracting(AgentConfig::getGroup)

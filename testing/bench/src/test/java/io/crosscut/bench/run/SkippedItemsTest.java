@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.bench.hosts.Placement;
 import io.crosscut.bench.local.ClusterPlan;
+import io.crosscut.bench.services.ServerType;
 import io.crosscut.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +53,7 @@ class SkippedItemsTest {
     SkippedItems skipped = new SkippedItems();
     Workload workload = Workload.read(workloadFile);
     skipped.addUnsupportedSettings(
-        workload, ClusterPlan.fromWorkload(workload, null), Placement.LOCAL);
+        workload, ClusterPlan.fromWorkload(workload, null), Placement.LOCAL, ServerType.STANDIN);
     return skipped.listItems().stream().map(SkippedItems.Item::what).toList();
   }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +26,9 @@ class TimedControlBlocksTest {
 
   @TempDir Path directory;
 
+  /** The inspecting thread must get a CPU within the 6 ms, so this runs without other jobs. */
   @Test
+  @Tag("latency")
   void countsSleepOf6Ms() throws IOException {
     AccessTimes times =
         timeAccesses(() -> LockSupport.parkNanos(WAIT_NANOS), count -> count < ACCESS_COUNT);
@@ -36,6 +39,7 @@ class TimedControlBlocksTest {
   }
 
   @Test
+  @Tag("latency")
   void countsSpinOf6Ms() throws IOException {
     AccessTimes times =
         timeAccesses(

@@ -11,6 +11,7 @@ import io.crosscut.bench.workload.check.Observations;
 import io.crosscut.bench.workload.check.RestoredCut;
 import io.crosscut.bench.workload.check.RestoredCutReader;
 import io.crosscut.bench.workload.check.ViolationType;
+import io.crosscut.bench.workload.client.StandinDriver;
 import io.crosscut.bench.workload.generator.ClientProcess;
 import io.crosscut.bench.workload.generator.LoadCounters;
 import io.crosscut.bench.workload.generator.LoadGenerator;
@@ -340,7 +341,8 @@ class LoadGeneratorTest {
   @Test
   void continuesOnDataAndOffsetsOfEarlierRun() throws Exception {
     startServices(PAYMENTS + CONSUMER);
-    LoadGenerator first = LoadGenerator.createWithoutHistory(workload, services.getDirectory());
+    LoadGenerator first =
+        LoadGenerator.createWithoutHistory(workload, new StandinDriver(services.getDirectory()));
     first.prepare();
     first.start();
     finishLoad(first);
@@ -451,7 +453,10 @@ class LoadGeneratorTest {
         Workload.read(
             Files.writeString(
                 directory.resolve("other.toml"), TABLES.replace("events", "orders") + PAYMENTS));
-    assertThatThrownBy(() -> LoadGenerator.createWithoutHistory(other, services.getDirectory()))
+    assertThatThrownBy(
+            () ->
+                LoadGenerator.createWithoutHistory(
+                    other, new StandinDriver(services.getDirectory())))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("topic 'orders'");
   }

@@ -1,6 +1,9 @@
 package io.crosscut.historycheck.verdict;
 
-/** The checks, each with the promise that it belongs to. docs/promise-check.md defines them. */
+/**
+ * The checks, each with the promise that it belongs to. journal/what-the-checks-cover.md defines
+ * them.
+ */
 enum Check {
   RESTORE_FAILED("P1"),
   UNSAVED_CUT_RESTORED("P1"),

@@ -19,8 +19,9 @@ import org.apache.kafka.clients.admin.Admin;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One broker, which is also a KRaft controller. It runs on this JVM's class path, and so as this
- * JVM's user, who may be the only one that can read those jars.
+ * One broker, which is also a KRaft controller. It runs on the class path in the system property
+ * {@code crosscut.kafka.classpath}, or else on this JVM's, and so as this JVM's user, who may be
+ * the only one that can read those jars.
  */
 public final class KafkaBroker {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
@@ -29,7 +30,7 @@ public final class KafkaBroker {
   private final Address address;
   private final Path directory;
   private final String clusterId;
-  private @Nullable ServerProcess process;
+  private volatile @Nullable ServerProcess process;
 
   KafkaBroker(
       int nodeId, Address address, Path directory, String clusterId, Map<String, String> settings)
@@ -116,7 +117,8 @@ public final class KafkaBroker {
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info",
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-cp",
-                System.getProperty("java.class.path")));
+                System.getProperty(
+                    "crosscut.kafka.classpath", System.getProperty("java.class.path"))));
     command.addAll(List.of(arguments));
     return new ProcessBuilder(command);
   }

@@ -2,6 +2,9 @@ package io.crosscut.servers.kafka;
 
 import io.crosscut.platform.Address;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.servers.SavedSettings;
+import io.crosscut.servers.ServerGroup;
+import io.crosscut.servers.ServerProcess;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -25,18 +28,25 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * Unmodified KRaft brokers on loopback addresses, each in its own process. Topics get a replica on
  * every broker, and a write with {@code acks=all} needs a majority of them.
  */
-public final class KafkaCluster implements Closeable {
+public final class KafkaCluster implements ServerGroup, Closeable {
   private static final Duration TOPIC_TIMEOUT = Duration.ofSeconds(60);
 
   private final PortReservation ports = new PortReservation();
-  private final String clusterId = Uuid.randomUuid().toString();
+  private final SavedSettings savedSettings;
+  private final String clusterId;
   private final List<Address> addresses = new ArrayList<>();
   private final List<Address> securedAddresses = new ArrayList<>();
   private final List<KafkaBroker> brokers = new ArrayList<>();
 
-  private KafkaCluster() {}
+  private KafkaCluster(Path directory) throws IOException {
+    savedSettings = new SavedSettings(directory);
+    clusterId = savedSettings.getOrCreateValue("cluster-id", Uuid::randomUuid);
+  }
 
-  /** Starts {@code brokerCount} brokers in {@code directory}, and waits until all serve. */
+  /**
+   * Starts {@code brokerCount} brokers in {@code directory}, which may have their data, and waits
+   * until all serve.
+   */
   public static KafkaCluster startCluster(Path directory, int brokerCount) throws IOException {
     return startCluster(directory, brokerCount, Map.of());
   }
@@ -48,7 +58,7 @@ public final class KafkaCluster implements Closeable {
    */
   public static KafkaCluster startCluster(
       Path directory, int brokerCount, Map<String, String> settings) throws IOException {
-    KafkaCluster cluster = new KafkaCluster();
+    KafkaCluster cluster = new KafkaCluster(directory);
     try {
       cluster.createBrokers(directory, brokerCount, settings);
       cluster.restartAllBrokers();
@@ -83,6 +93,26 @@ public final class KafkaCluster implements Closeable {
     return brokers.get(nodeId);
   }
 
+  @Override
+  public int getServerCount() {
+    return brokers.size();
+  }
+
+  @Override
+  public Path getDataDirectory(int index) {
+    return brokers.get(index).getDataDirectory();
+  }
+
+  @Override
+  public ServerProcess getProcess(int index) {
+    return brokers.get(index).getProcess();
+  }
+
+  @Override
+  public void startServer(int index) throws IOException {
+    brokers.get(index).launchProcess();
+  }
+
   /** Returns a client that the caller closes. */
   public Admin createAdmin() {
     return Admin.create(Map.of("bootstrap.servers", getBootstrapServers()));
@@ -103,6 +133,8 @@ public final class KafkaCluster implements Closeable {
       admin.createTopics(List.of(topic.configs(settings))).all().get();
       while (true) {
         try {
+          // The client logs an error if listOffsets asks a broker that lacks the topic.
+          admin.describeTopics(List.of(name)).allTopicNames().get();
           admin.listOffsets(partitions).all().get();
           return;
         } catch (ExecutionException e) {
@@ -145,9 +177,9 @@ public final class KafkaCluster implements Closeable {
       throws IOException {
     List<Address> controllerAddresses = new ArrayList<>();
     for (int nodeId = 0; nodeId < brokerCount; nodeId++) {
-      addresses.add(ports.allocateAddress());
-      securedAddresses.add(ports.allocateAddress());
-      controllerAddresses.add(ports.allocateAddress());
+      addresses.add(savedSettings.getOrAllocateAddress("plaintext-" + nodeId, ports));
+      securedAddresses.add(savedSettings.getOrAllocateAddress("secured-" + nodeId, ports));
+      controllerAddresses.add(savedSettings.getOrAllocateAddress("controller-" + nodeId, ports));
     }
     for (int nodeId = 0; nodeId < brokerCount; nodeId++) {
       Map<String, String> settings = createCommonSettings(controllerAddresses);
@@ -197,6 +229,8 @@ public final class KafkaCluster implements Closeable {
     settings.put("group.initial.rebalance.delay.ms", "0");
     settings.put("broker.heartbeat.interval.ms", "500");
     settings.put("broker.session.timeout.ms", "4000");
+    // Each partition preallocates two indexes, which saveImages copies in full.
+    settings.put("log.index.size.max.bytes", "262144");
     return settings;
   }
 }

@@ -4,6 +4,8 @@ import io.crosscut.platform.Address;
 import io.crosscut.platform.PrivateFiles;
 import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.servers.SavedSettings;
 import io.crosscut.servers.ServerUser;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,7 +20,7 @@ import java.util.UUID;
 
 /** A primary and its streaming replicas, with the settings and the role that a backup needs. */
 public final class PostgresCluster implements Closeable {
-  /** Has the privileges of docs/postgres.md, and no others. */
+  /** Has the privileges of docs/reference/postgres.md, and no others. */
   public static final String BACKUP_USER = "crosscut";
 
   /** Can create tables in the schema {@code public} of the database {@code postgres}. */
@@ -41,7 +43,8 @@ public final class PostgresCluster implements Closeable {
 
   private final ResourceStack resources = new ResourceStack();
   private final PortReservation ports = resources.add(new PortReservation());
-  private final String password = UUID.randomUUID().toString();
+  private final SavedSettings savedSettings;
+  private final String password;
   private final List<PostgresServer> servers = new ArrayList<>();
   private final Set<PostgresServer> pastAndPresentPrimaries = new HashSet<>();
   private final PostgresPrograms programs = PostgresPrograms.findOrInstall();
@@ -49,10 +52,21 @@ public final class PostgresCluster implements Closeable {
   private final Replication replication;
   private PostgresServer primary;
 
-  private PostgresCluster(Path directory, Replication replication) throws IOException {
+  private PostgresCluster(Path directory, int replicaCount, Replication replication)
+      throws IOException {
     this.directory = directory;
     this.replication = replication;
-    primary = addServer();
+    PrivateFiles.createDirectories(directory);
+    savedSettings = new SavedSettings(directory);
+    password = savedSettings.getOrCreateValue("password", UUID::randomUUID);
+    for (int index = 0; index <= replicaCount; index++) {
+      addServer();
+    }
+    primary =
+        servers.stream()
+            .filter(PostgresServer::hasPrimaryDirectory)
+            .findFirst()
+            .orElse(servers.getFirst());
     pastAndPresentPrimaries.add(primary);
   }
 
@@ -63,20 +77,24 @@ public final class PostgresCluster implements Closeable {
   }
 
   /**
-   * Starts the servers in {@code directory}, whose ownership passes to the {@link ServerUser}.
+   * Starts the servers in {@code directory}, whose ownership passes to the {@link ServerUser}. An
+   * existing primary's data directory is used as it is.
    *
    * @param settings lines of {@code postgresql.conf}
    */
   public static PostgresCluster startCluster(
       Path directory, int replicaCount, Replication replication, String... settings)
       throws IOException, SQLException {
-    PostgresCluster cluster = new PostgresCluster(directory, replication);
+    PostgresCluster cluster = new PostgresCluster(directory, replicaCount, replication);
     try {
       cluster.startPrimary(settings);
-      for (int index = 0; index < replicaCount; index++) {
-        PostgresServer replica = cluster.addServer();
-        replica.createReplica(cluster.primary);
-        replica.start();
+      for (PostgresServer server : cluster.servers) {
+        if (server != cluster.primary) {
+          // An earlier data directory can have WAL from beyond a fork.
+          new SystemDisk().deleteRecursively(server.getDataDirectory());
+          server.createReplica(cluster.primary);
+          server.start();
+        }
       }
       cluster.awaitReplicas();
       return cluster;
@@ -95,6 +113,10 @@ public final class PostgresCluster implements Closeable {
     return servers.stream()
         .filter(server -> !pastAndPresentPrimaries.contains(server) && server.isRunning())
         .toList();
+  }
+
+  public List<PostgresServer> listServers() {
+    return List.copyOf(servers);
   }
 
   public List<Address> listAddresses() {
@@ -150,16 +172,22 @@ public final class PostgresCluster implements Closeable {
     resources.close();
   }
 
-  private PostgresServer addServer() throws IOException {
-    Path dataDirectory = directory.resolve("server" + servers.size());
+  private void addServer() throws IOException {
+    String name = "server" + servers.size();
     servers.add(
         resources.add(
-            new PostgresServer(programs, dataDirectory, ports.allocateAddress(), password)));
-    return servers.getLast();
+            new PostgresServer(
+                programs,
+                directory.resolve(name),
+                savedSettings.getOrAllocateAddress(name, ports),
+                password)));
   }
 
   private void startPrimary(String... settings) throws IOException, SQLException {
-    PrivateFiles.createDirectories(directory);
+    if (Files.exists(primary.getDataDirectory())) {
+      primary.start();
+      return;
+    }
     Files.writeString(getPasswordFile(), password + "\n");
     ServerUser.transferOwnership(directory);
     List<String> allSettings = new ArrayList<>(DEFAULT_SETTINGS);

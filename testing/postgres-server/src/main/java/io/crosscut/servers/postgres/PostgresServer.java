@@ -28,11 +28,14 @@ public final class PostgresServer implements Closeable {
 
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
+  /** A server that is silent for this long counts as failed. */
+  private static final int MONITOR_TIMEOUT_S = 1;
+
   private final PostgresPrograms programs;
   private final Path dataDirectory;
   private final Address address;
   private final String password;
-  private @Nullable ServerProcess process;
+  private volatile @Nullable ServerProcess process;
 
   /** Starts nothing. {@code dataDirectory} can be the result of a restore. */
   public PostgresServer(
@@ -59,17 +62,42 @@ public final class PostgresServer implements Closeable {
   }
 
   /** Copies {@code primary}. The server's user must own the parent of the data directory. */
-  void createReplica(PostgresServer primary) throws IOException {
-    primary.runProgram(
-        "pg_basebackup", "--pgdata=" + dataDirectory, "--checkpoint=fast", "--no-sync");
-    Files.writeString(dataDirectory.resolve("standby.signal"), "");
+  public void createReplica(PostgresServer primary) throws IOException {
+    primary.writeBaseBackup(dataDirectory);
+    configureReplica(primary);
+  }
+
+  void writeBaseBackup(Path directory) throws IOException {
+    runProgram("pg_basebackup", "--pgdata=" + directory, "--checkpoint=fast", "--no-sync");
+  }
+
+  /** Makes the next start a replica of {@code primary}, or of no server if it is null. */
+  void configureReplica(@Nullable PostgresServer primary) throws IOException {
+    markAsReplica();
     Files.writeString(
         dataDirectory.resolve("postgresql.auto.conf"),
-        "primary_conninfo = '" + formatConnectionInfo(primary) + "'\n");
+        primary == null ? "" : "primary_conninfo = '" + formatConnectionInfo(primary) + "'\n");
+  }
+
+  void markAsReplica() throws IOException {
+    Files.writeString(getStandbySignalFile(), "");
+  }
+
+  boolean hasPrimaryDirectory() {
+    return Files.exists(dataDirectory) && !Files.exists(getStandbySignalFile());
+  }
+
+  private Path getStandbySignalFile() {
+    return dataDirectory.resolve("standby.signal");
   }
 
   /** Returns when the server accepts connections. */
   public void start() throws IOException {
+    launchProcess();
+    waitUntil(() -> queryValue("SELECT 1").equals("1"));
+  }
+
+  void launchProcess() throws IOException {
     ServerUser.transferOwnership(dataDirectory);
     // After kill(), the lock file can name a process that its parent has not yet reaped.
     Files.deleteIfExists(dataDirectory.resolve("postmaster.pid"));
@@ -87,7 +115,6 @@ public final class PostgresServer implements Closeable {
                     // Unlike POSIX shared memory, these files do not outlive a killed server.
                     "--dynamic_shared_memory_type=mmap")),
             dataDirectory.resolveSibling(getName() + ".log"));
-    waitUntil(() -> queryValue("SELECT 1").equals("1"));
   }
 
   /** Polls {@code condition}, whose exceptions count as false. Kills the server on a timeout. */
@@ -128,6 +155,28 @@ public final class PostgresServer implements Closeable {
   /** Makes this replica stream from {@code primary}, or from no server if it is null. */
   public void followPrimary(@Nullable PostgresServer primary) throws IOException, SQLException {
     changeSetting("primary_conninfo", primary == null ? "" : formatConnectionInfo(primary));
+  }
+
+  /** Like {@link #followPrimary}, but fails instead of waiting for a silent server. */
+  void requestPrimary(PostgresServer primary) throws SQLException {
+    try (Connection connection = openMonitorConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "ALTER SYSTEM SET primary_conninfo = '" + formatConnectionInfo(primary) + "'");
+      statement.execute("SELECT pg_reload_conf()");
+    }
+  }
+
+  /** Returns when this replica confirms no more WAL. */
+  public void disconnectFromPrimary() throws IOException, SQLException {
+    followPrimary(null);
+    // A receiver that waits for a silent primary would notice the change only much later.
+    waitUntil(
+        () ->
+            queryValue(
+                    "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE"
+                        + " backend_type = 'walreceiver'")
+                .equals("0"));
   }
 
   /** Changes a setting that needs no restart, and waits until new sessions have it. */
@@ -171,14 +220,34 @@ public final class PostgresServer implements Closeable {
 
   /** Runs {@code sql} as the superuser, and returns its first value as text. */
   public String queryValue(String sql) throws SQLException {
-    try (Connection connection = createDataSource(SUPERUSER).getConnection();
-        Statement statement = connection.createStatement();
+    try (Connection connection = createDataSource(SUPERUSER).getConnection()) {
+      return queryValue(connection, sql);
+    }
+  }
+
+  static String queryValue(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
       if (!rows.next()) {
         throw new SQLException("no row from: " + sql);
       }
       return String.valueOf(rows.getString(1));
     }
+  }
+
+  /** Like {@link #queryValue(String)}, but fails instead of waiting for a silent server. */
+  String pollValue(String sql) throws SQLException {
+    try (Connection connection = openMonitorConnection()) {
+      return queryValue(connection, sql);
+    }
+  }
+
+  Connection openMonitorConnection() throws SQLException {
+    PGSimpleDataSource dataSource = createDataSource(SUPERUSER);
+    dataSource.setSslMode("disable");
+    dataSource.setConnectTimeout(MONITOR_TIMEOUT_S);
+    dataSource.setSocketTimeout(MONITOR_TIMEOUT_S);
+    return dataSource.getConnection();
   }
 
   /** Returns the command of a client such as {@code pgbench}, which connects as the superuser. */
@@ -207,9 +276,8 @@ public final class PostgresServer implements Closeable {
     if (isRunning()) {
       getProcess().resume();
       getProcess().sendSignal("QUIT");
-      if (!getProcess().waitForExit(Duration.ofSeconds(30))) {
-        getProcess().kill();
-      }
+      getProcess().waitForExit(Duration.ofSeconds(30));
+      getProcess().kill();
     }
   }
 

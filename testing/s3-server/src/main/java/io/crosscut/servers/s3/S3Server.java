@@ -2,6 +2,8 @@ package io.crosscut.servers.s3;
 
 import io.crosscut.platform.Address;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.servers.SavedSettings;
+import io.crosscut.servers.ServerGroup;
 import io.crosscut.servers.ServerProcess;
 import io.crosscut.servers.ServerProgram;
 import io.crosscut.servers.ServerUser;
@@ -11,10 +13,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -23,6 +28,7 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.client.builder.AwsClientBuilder;
 import software.amazon.awssdk.awscore.client.builder.AwsSyncClientBuilder;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -33,30 +39,38 @@ import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.services.sts.model.Credentials;
 
-/** One MinIO node on loopback. In a container, MinIO refuses a distributed setup on loopback. */
-public final class S3Server implements Closeable {
+/** MinIO on loopback: one node, or several that share one erasure set. */
+public final class S3Server implements ServerGroup, Closeable {
   public static final String REGION = "us-east-1";
 
   private static final ServerProgram MINIO = new ServerProgram("minio", "minio-server");
+  private static final String PROBE_BUCKET = "readiness-probe";
+  private static final String PROBE_KEY = "probe";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   private final Path directory;
   private final Path executable;
   private final @Nullable ServerCertificate certificate;
-  private final AwsBasicCredentials rootCredentials =
-      AwsBasicCredentials.create("root", UUID.randomUUID().toString());
+  private final AwsBasicCredentials rootCredentials;
   private final PortReservation ports = new PortReservation();
-  private final Address address;
-  private @Nullable ServerProcess process;
+  private final List<Address> addresses = new ArrayList<>();
+  private final Map<Integer, ServerProcess> processes = new ConcurrentHashMap<>();
 
-  private S3Server(Path directory, boolean usesTls) throws IOException {
+  private S3Server(Path directory, int nodeCount, boolean usesTls) throws IOException {
     this.directory = Files.createDirectories(directory).toAbsolutePath();
     executable = MINIO.findOrInstall();
-    address = ports.allocateAddress();
-    Files.createDirectories(getDataDirectory());
+    SavedSettings savedSettings = new SavedSettings(directory);
+    rootCredentials =
+        AwsBasicCredentials.create(
+            "root", savedSettings.getOrCreateValue("secret-key", UUID::randomUUID));
+    for (int index = 0; index < nodeCount; index++) {
+      addresses.add(savedSettings.getOrAllocateAddress("address-" + index, ports));
+    }
     Path certificateDirectory = Files.createDirectories(this.directory.resolve("certificates"));
     certificate =
-        usesTls ? ServerCertificate.createCertificate(certificateDirectory, address.host()) : null;
+        usesTls
+            ? ServerCertificate.createCertificate(certificateDirectory, addresses.getFirst().host())
+            : null;
     ServerUser.transferOwnership(this.directory);
   }
 
@@ -66,7 +80,15 @@ public final class S3Server implements Closeable {
    * @param directory its parents must be searchable by {@link ServerUser}
    */
   public static S3Server startServer(Path directory, boolean usesTls) throws IOException {
-    S3Server server = new S3Server(directory, usesTls);
+    return startNodes(directory, 1, usesTls);
+  }
+
+  /**
+   * Like {@link #startServer(Path, boolean)}. Four nodes serve reads and writes without any one.
+   */
+  public static S3Server startNodes(Path directory, int nodeCount, boolean usesTls)
+      throws IOException {
+    S3Server server = new S3Server(directory, nodeCount, usesTls);
     try {
       server.restartServer();
     } catch (IOException | RuntimeException e) {
@@ -77,7 +99,13 @@ public final class S3Server implements Closeable {
   }
 
   public URI getEndpoint() {
-    return URI.create((certificate == null ? "http://" : "https://") + address);
+    return listEndpoints().getFirst();
+  }
+
+  public List<URI> listEndpoints() {
+    return addresses.stream()
+        .map(address -> URI.create((certificate == null ? "http://" : "https://") + address))
+        .toList();
   }
 
   public AwsCredentials getRootCredentials() {
@@ -89,27 +117,89 @@ public final class S3Server implements Closeable {
     return certificate == null ? null : certificate.file();
   }
 
+  /** Returns that of the first node. */
   public Path getDataDirectory() {
-    return directory.resolve("data");
+    return getDataDirectory(0);
   }
 
-  /** Returns the newest run, to kill or pause it. */
+  /** Returns the newest run of the first node, to kill or pause it. */
   public ServerProcess getProcess() {
-    return Objects.requireNonNull(process);
+    return getProcess(0);
+  }
+
+  @Override
+  public int getServerCount() {
+    return addresses.size();
+  }
+
+  @Override
+  public Path getDataDirectory(int index) {
+    return directory.resolve("data-" + index);
+  }
+
+  @Override
+  public ServerProcess getProcess(int index) {
+    return Objects.requireNonNull(processes.get(index));
+  }
+
+  @Override
+  public void startServer(int index) throws IOException {
+    ServerUser.transferOwnership(Files.createDirectories(getDataDirectory(index)));
+    processes.put(
+        index,
+        ServerProcess.startServer(
+            "minio", createCommand(index), directory.resolve("minio-" + index + ".log")));
   }
 
   /**
-   * Kills the server if it runs, starts it on the same data and port, and waits until it serves.
+   * Kills the nodes that run, starts all on the same data and ports, and waits until they serve.
    */
   public void restartServer() throws IOException {
-    if (process != null) {
-      process.kill();
+    killProcesses();
+    for (int index = 0; index < addresses.size(); index++) {
+      startServer(index);
     }
-    process = ServerProcess.startServer("minio", createCommand(), directory.resolve("minio.log"));
-    try (S3Client client = createClientBuilder().build()) {
-      process.waitUntilReady(
-          () -> client.listBuckets().sdkHttpResponse().isSuccessful(), START_TIMEOUT);
+    for (int index = 0; index < addresses.size(); index++) {
+      try (S3Client client =
+          createClientBuilder().endpointOverride(listEndpoints().get(index)).build()) {
+        getProcess(index)
+            .waitUntilReady(
+                () ->
+                    addresses.size() == 1
+                        ? client.listBuckets().sdkHttpResponse().isSuccessful()
+                        : writesToAllDrives(client),
+                START_TIMEOUT);
+      }
     }
+    if (addresses.size() > 1) {
+      try (S3Client client = createClientBuilder().build()) {
+        client.deleteBucket(request -> request.bucket(PROBE_BUCKET));
+      }
+    }
+  }
+
+  /**
+   * A node serves once it reaches a quorum, but survives the loss of a peer only with all drives.
+   */
+  private boolean writesToAllDrives(S3Client client) {
+    if (client.listBuckets().buckets().stream()
+        .noneMatch(bucket -> bucket.name().equals(PROBE_BUCKET))) {
+      client.createBucket(request -> request.bucket(PROBE_BUCKET));
+    }
+    client.putObject(
+        request -> request.bucket(PROBE_BUCKET).key(PROBE_KEY), RequestBody.fromString("1"));
+    boolean isOnAllDrives = countProbeCopies() == addresses.size();
+    client.deleteObject(request -> request.bucket(PROBE_BUCKET).key(PROBE_KEY));
+    return isOnAllDrives && countProbeCopies() == 0;
+  }
+
+  private long countProbeCopies() {
+    return IntStream.range(0, addresses.size())
+        .filter(
+            index ->
+                Files.exists(
+                    getDataDirectory(index).resolve(Path.of(PROBE_BUCKET, PROBE_KEY, "xl.meta"))))
+        .count();
   }
 
   /** Returns a builder with the root credentials, which reads nothing from the environment. */
@@ -161,10 +251,14 @@ public final class S3Server implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (process != null) {
-      process.close();
-    }
+    killProcesses();
     ports.close();
+  }
+
+  private void killProcesses() throws IOException {
+    for (ServerProcess process : processes.values()) {
+      process.kill();
+    }
   }
 
   private <B extends AwsClientBuilder<B, ?> & AwsSyncClientBuilder<B, ?>> B configureBuilder(
@@ -190,16 +284,22 @@ public final class S3Server implements Closeable {
         .httpClientBuilder(httpClient);
   }
 
-  private ProcessBuilder createCommand() {
-    ProcessBuilder command =
-        ServerUser.createCommand(
+  private ProcessBuilder createCommand(int index) {
+    List<String> arguments =
+        new ArrayList<>(
             List.of(
                 executable.toString(),
                 "server",
                 "--quiet",
-                "--address=" + address,
-                "--certs-dir=" + directory.resolve("certificates"),
-                getDataDirectory().toString()));
+                "--address=" + addresses.get(index),
+                "--certs-dir=" + directory.resolve("certificates")));
+    for (int node = 0; node < addresses.size(); node++) {
+      Path drive = getDataDirectory(node);
+      // Every node needs the same list, whether or not a directory exists.
+      String path = drive.toUri().getRawPath().replaceFirst("/$", "");
+      arguments.add(addresses.size() == 1 ? drive.toString() : listEndpoints().get(node) + path);
+    }
+    ProcessBuilder command = ServerUser.createCommand(arguments);
     Map<String, String> environment = command.environment();
     environment.keySet().retainAll(List.of("PATH"));
     environment.put("HOME", directory.toString());
@@ -211,6 +311,8 @@ public final class S3Server implements Closeable {
     environment.put("AWS_EC2_METADATA_DISABLED", "true");
     // MinIO's setting for test machines, which preallocates less memory.
     environment.put("MINIO_CI_CD", "on");
+    // In a container, MinIO does not infer from a loopback address which endpoint is its own.
+    environment.put("_MINIO_SERVER_LOCAL", addresses.get(index).toString());
     return command;
   }
 }

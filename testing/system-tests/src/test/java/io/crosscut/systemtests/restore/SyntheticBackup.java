@@ -40,8 +40,8 @@ import java.util.SplittableRandom;
  * scripts/benchmark-commands. The cuts are 100 ms apart and end now, and each adds one record of
  * 200 bytes to each source.
  */
-final class SyntheticBackup {
-  private static final long EPOCH_INTERVAL_MICROS = 100_000;
+public final class SyntheticBackup {
+  public static final long EPOCH_INTERVAL_MICROS = 100_000;
   private static final int CUTS_PER_COMMIT = 200;
 
   private SyntheticBackup() {}
@@ -51,6 +51,13 @@ final class SyntheticBackup {
     ClusterConfig config = ConfigFiles.read(Path.of(arguments[0]));
     long cutCount = Long.parseLong(arguments[1]);
     long startMicros = new SystemClock().getWallMicros() - cutCount * EPOCH_INTERVAL_MICROS;
+    fillStandbys(config, Topology.fromConfig(config), Retention.NONE, cutCount, startMicros);
+  }
+
+  /** Saves the cuts up to {@code cutCount}, and stores those of the newest, empty generations. */
+  public static void fillStandbys(
+      ClusterConfig config, Topology topology, Retention retention, long cutCount, long startMicros)
+      throws IOException {
     Disk disk = new SystemDisk();
     var _ =
         TaskScope.mapInParallel(
@@ -62,24 +69,26 @@ final class SyntheticBackup {
                           disk, standby.dataDirectory(), config.getIdentity(standby));
                   FrameStore store =
                       new FrameStore(disk, standby.dataDirectory(), DiskBudget.MAX_SEGMENT_BYTES)) {
-                writeCuts(store, Topology.fromConfig(config), cutCount, startMicros);
+                writeCuts(store, topology, retention, cutCount, startMicros);
                 return standby;
               }
             });
   }
 
   private static void writeCuts(
-      FrameStore store, Topology topology, long cutCount, long startMicros) throws IOException {
+      FrameStore store, Topology topology, Retention retention, long cutCount, long startMicros)
+      throws IOException {
     List<SourceHistory> sources = topology.sources();
     List<DeltaEncoder> encoders =
         sources.stream()
             .map(source -> new DeltaEncoder(source.getCurrentSequence(), 1, null))
             .toList();
-    for (long epoch = 1; epoch <= cutCount; epoch++) {
+    for (long epoch = encoders.getFirst().getEpoch(); epoch <= cutCount; epoch++) {
       for (int index = 0; index < sources.size(); index++) {
         encodeDelta(
             encoders.get(index),
             sources.get(index).definition(),
+            sources.get(index).getCurrentSequence().generation(),
             startMicros + epoch * EPOCH_INTERVAL_MICROS);
         for (Transfer transfer : encoders.get(index).takeTransfers()) {
           store.appendFrame(((Transfer.FrameTransfer) transfer).frame());
@@ -90,14 +99,15 @@ final class SyntheticBackup {
             new NodeState(
                 1, new Watermark(1, IntervalSet.ofRange(1, epoch), null), false, Map.of()),
             topology,
-            Retention.NONE);
+            retention);
         store.commit();
         store.prepareDueCheckpoint().orElse(() -> {}).performWrite();
       }
     }
   }
 
-  private static void encodeDelta(DeltaEncoder encoder, SourceTopology source, long wallMicros)
+  private static void encodeDelta(
+      DeltaEncoder encoder, SourceTopology source, long generation, long wallMicros)
       throws IOException {
     long epoch = encoder.getEpoch();
     int streamCount = source.streams().size();
@@ -116,7 +126,7 @@ final class SyntheticBackup {
     Arrays.fill(positions, epoch * value.length);
     encoder.finishDelta(
         new MarkerEntry(
-            1,
+            generation,
             new Marker(
                 epoch,
                 Arrays.stream(positions)

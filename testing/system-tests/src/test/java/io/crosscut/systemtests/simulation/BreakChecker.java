@@ -10,6 +10,7 @@ import io.crosscut.protocol.topology.SourceHistory;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Checks the hold that each break needs, and the flags that acknowledgements leave. */
@@ -114,7 +115,8 @@ final class BreakChecker {
 
   /**
    * Returns the flags of each divergence's alert. They start before its break, at an untracked
-   * write, and the source can have been down for longer than the retention since.
+   * write, and the source can have been down for longer than the retention since. An alert is
+   * omitted if other flags cover every earlier saved cut, so that none could be held.
    */
   private List<HistoryBreak> listDivergenceAlerts(IntervalSet savedEpochs) {
     List<String> details =
@@ -122,11 +124,20 @@ final class BreakChecker {
             .filter(historyBreak -> !historyBreak.isFromCopy())
             .map(HistoryBreak::detail)
             .toList();
-    return details.isEmpty()
-        ? List.of()
-        : selectUnreleased(expected.createFlags(), savedEpochs).stream()
-            .filter(historyBreak -> details.stream().anyMatch(historyBreak.detail()::startsWith))
-            .toList();
+    if (details.isEmpty()) {
+      return List.of();
+    }
+    CutFlags flags = expected.createFlags();
+    return selectUnreleased(flags, savedEpochs).stream()
+        .filter(historyBreak -> details.stream().anyMatch(historyBreak.detail()::startsWith))
+        .filter(historyBreak -> hasUnflaggedCut(flags, savedEpochs, historyBreak.lastClosedEpoch()))
+        .toList();
+  }
+
+  /** Returns whether one of {@code savedEpochs} up to {@code lastEpoch} has no flag. */
+  private static boolean hasUnflaggedCut(CutFlags flags, IntervalSet savedEpochs, long lastEpoch) {
+    return LongStream.rangeClosed(1, lastEpoch)
+        .anyMatch(epoch -> savedEpochs.contains(epoch) && flags.listBreaks(epoch).isEmpty());
   }
 
   private List<HistoryBreak> selectUnreleased(CutFlags flags, IntervalSet savedEpochs) {

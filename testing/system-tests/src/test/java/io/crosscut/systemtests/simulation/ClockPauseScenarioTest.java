@@ -93,15 +93,43 @@ final class ClockPauseScenarioTest extends Scenario {
     assertThat(getProvenAge()).isLessThan(Duration.ofMillis(300));
   }
 
+  /** The overload opens about 10 epochs in 20 s, so a count of epochs misses the suspension. */
+  @Test
+  void coordinatorsDetectAShortSuspensionAfterAnOverload() {
+    stopCuts();
+    for (int index = 0; index < 80; index++) {
+      STANDBYS.forEach(name -> system.getNode(name).getProcess().pause());
+      simulation.runFor(Duration.ofMillis(230));
+      STANDBYS.forEach(name -> system.getNode(name).getProcess().resume());
+      simulation.runFor(Duration.ofMillis(20));
+    }
+    simulation.runFor(FAULT_DURATION);
+    assertThat(getProvenAge()).isGreaterThan(Duration.ofSeconds(20));
+
+    simulation.getNetwork().partition(STANDBYS, SimulatedSystem.READERS);
+    suspendHosts(STANDBYS, Duration.ofSeconds(8));
+    simulation.runFor(FAULT_DURATION);
+    simulation.getNetwork().healAll();
+    simulation.runFor(TIMEOUT);
+
+    Reading reading = system.getLatestReading();
+    assertThat(reading.confirmed()).isTrue();
+    assertThat(reading.computeProvenAgeNanos(reading.requestedAtNanos())).isEmpty();
+  }
+
   private void stopCuts() {
     system.getNode("agent-0").getProcess().kill();
     simulation.runFor(FAULT_DURATION.plusMillis(300));
   }
 
   private void suspendHosts(List<String> names) {
+    suspendHosts(names, PAUSE);
+  }
+
+  private void suspendHosts(List<String> names, Duration duration) {
     List<SimulatedHost> hosts = names.stream().map(simulation::getHost).toList();
     hosts.forEach(SimulatedHost::suspend);
-    simulation.runFor(PAUSE);
+    simulation.runFor(duration);
     hosts.forEach(SimulatedHost::resume);
   }
 

@@ -30,11 +30,10 @@ final class CloneIsolationScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB12", failure = UNCLOSED_CUTS)
-  void cutsAreFlaggedAlthoughAClientOfAnEarlierReleaseHasUsedTheClone() {
+  void cutsAreReportedAsUntrackedIfAClientWithoutDependenciesHasUsedTheClone() {
     writePaymentToClone();
 
-    assertCutsAreClosedOrFlagged();
+    assertUnclosedCutsAreUntracked();
   }
 
   @Test

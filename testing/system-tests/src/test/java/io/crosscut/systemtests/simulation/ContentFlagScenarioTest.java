@@ -82,12 +82,18 @@ final class ContentFlagScenarioTest extends PaymentScenario {
     operator.acknowledgeBreaks();
     simulation.runFor(FAULT_DURATION);
     CutFlags acknowledged = getFlags();
+    writeDependentMessage();
+    assertThat(system.getLatestReading().watermark().untrackedCuts().isEmpty())
+        .as("no cut is untracked for the listed proof")
+        .isTrue();
     row = earlierRow;
 
     writeDependentMessage();
 
     assertThat(acknowledged.listUnacknowledged()).isEmpty();
     assertThat(getFlags()).isEqualTo(acknowledged);
+    // An image with memory can have another write at that position.
+    assertThat(system.getLatestReading().watermark().untrackedCuts().listRanges()).hasSize(1);
   }
 
   /** The copy looks like a rollback, but the dependent write has dated its writes. */

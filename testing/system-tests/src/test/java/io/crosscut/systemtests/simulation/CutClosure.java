@@ -37,10 +37,13 @@ final class CutClosure {
   boolean hasUntrackedWrite;
 
   /**
-   * A proof lacks its MAC or names a position in a base, or the cut starts with a seeded base. The
-   * check of the first cut after a move also covers its unsaved predecessors.
+   * A proof lacks its MAC or names a position in a base or a lost write, which a waiver of a later
+   * one can cover, or the cut starts with a seeded base.
    */
   boolean mayHaveUncheckedProof;
+
+  /** The check of the first cut after a move also covers its unsaved predecessors. */
+  final boolean finishesMove;
 
   private final ExpectedBackup expected;
   private final Map<ExpectedSource, Lineage.Prefix> content;
@@ -49,7 +52,8 @@ final class CutClosure {
     this.expected = expected;
     this.epoch = epoch;
     this.content = content;
-    mayHaveUncheckedProof = expected.startsSeededGeneration(epoch) || expected.finishesMove(epoch);
+    mayHaveUncheckedProof = expected.startsSeededGeneration(epoch);
+    finishesMove = expected.finishesMove(epoch);
   }
 
   /** Adds a write of {@code timeline} that the preceding cut lacks, and checks P2 for it. */
@@ -62,6 +66,7 @@ final class CutClosure {
       isTracked &= isAuthentic || proven == null;
       mayHaveUncheckedProof |= isAuthentic ? isCompacted(source, proven) : proof.fingerprint() != 0;
       if (proven != null && isLost(source, proven)) {
+        mayHaveUncheckedProof = true;
         missingWrites.add(
             new MissingWrite(
                 write,

@@ -8,7 +8,6 @@ import io.crosscut.admin.StandbyClient;
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
-import io.crosscut.connector.source.Proof;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.simulation.SimulatedDisk;
@@ -76,9 +75,7 @@ final class DependencyScenarioTest extends PaymentScenario {
     CompletableFuture<List<Verdict>> verdicts =
         new ProofReader(_ -> standbys)
             .checkProofs(
-                getHistory(database),
-                system.checker.getAnnouncedEpoch(),
-                List.of(new Proof(row.replyProof.position(), row.replyProof.fingerprint())));
+                getHistory(database), system.checker.getAnnouncedEpoch(), List.of(row.replyProof));
     system.runUntil("two standbys have answered", verdicts::isDone, TIMEOUT);
 
     assertThat(verdicts.join()).containsExactly(Verdict.MATCHES);

@@ -23,11 +23,14 @@ import io.crosscut.standby.store.StoreEntry.TopologyEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The cuts and the watermark that the synced part of one standby's disk contains. */
@@ -76,11 +79,31 @@ final class DurableImage implements LogImage.Listener {
     return state;
   }
 
-  /** Returns whether the disk has a delta or a base below {@code epoch} that no hold needs. */
+  /**
+   * Returns whether the disk has a delta below {@code epoch}, or such a layer that is in the chain
+   * of neither a hold nor a later layer.
+   */
   boolean hasDataBefore(long epoch) {
     return deltas.hasManifestBefore(epoch)
+        || bases.values().stream().anyMatch(base -> !isNeeded(base.id, epoch));
+  }
+
+  private boolean isNeeded(SequenceId layer, long firstRetainedEpoch) {
+    return layer.baseEpoch() >= firstRetainedEpoch
+        || isNeededByHold(layer)
         || bases.values().stream()
-            .anyMatch(base -> base.id.baseEpoch() < epoch && !isNeededByHold(base.id));
+            .map(base -> base.id)
+            .filter(
+                child ->
+                    child.getDeltas().equals(layer.getDeltas())
+                        && child.isIncremental()
+                        && child.firstEpoch() == layer.baseEpoch() + 1)
+            .anyMatch(child -> isNeeded(child, firstRetainedEpoch));
+  }
+
+  /** Returns the layers on the disk, complete or not. */
+  List<SequenceId> listLayers() {
+    return bases.values().stream().map(base -> base.id).toList();
   }
 
   /** Returns whether a base of {@code sequence} at or after {@code epoch} exists, even in part. */
@@ -217,13 +240,21 @@ final class DurableImage implements LogImage.Listener {
   }
 
   private IntervalSet findReproducibleEpochs(SequenceId sequence, IntervalSet deltaEpochs) {
-    Stream<Long> baseEpochs =
-        bases.values().stream()
-            .filter(base -> base.id.getDeltas().equals(sequence) && base.isComplete())
-            .map(base -> base.id.baseEpoch());
-    return Stream.concat(
-            baseEpochs,
-            Stream.of(sequence.generation() - 1).filter(_ -> expected.startsEmpty(sequence)))
+    Set<Long> startEpochs = new TreeSet<>();
+    if (expected.startsEmpty(sequence)) {
+      startEpochs.add(sequence.generation() - 1);
+    }
+    bases.values().stream()
+        .filter(base -> base.id.getDeltas().equals(sequence) && base.isComplete())
+        .map(base -> base.id)
+        .sorted(Comparator.comparingLong(SequenceId::baseEpoch))
+        .forEachOrdered(
+            layer -> {
+              if (!layer.isIncremental() || startEpochs.contains(layer.firstEpoch() - 1)) {
+                startEpochs.add(layer.baseEpoch());
+              }
+            });
+    return startEpochs.stream()
         .map(start -> IntervalSet.ofRange(start, deltaEpochs.findFirstAbsent(start + 1) - 1))
         .reduce(IntervalSet.EMPTY, IntervalSet::unite);
   }

@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +45,10 @@ final class ExpectedBackup {
   private Watermark watermark = Watermark.NONE;
   private int compactedBaseCount;
   private int multipartBaseCount;
+  private int incrementalLayerCount;
+
+  /** The stubs that any standby has stored. {@link ArchiveRun} checks them. */
+  final Set<SequenceId> stubs = new LinkedHashSet<>();
 
   void addSource(ExpectedSource source) {
     sources.put(new SourceId(source.timeline, source.name), source);
@@ -124,6 +129,10 @@ final class ExpectedBackup {
 
   int getCompactedBaseCount() {
     return compactedBaseCount;
+  }
+
+  int getIncrementalLayerCount() {
+    return incrementalLayerCount;
   }
 
   int getMultipartBaseCount() {
@@ -214,8 +223,13 @@ final class ExpectedBackup {
   }
 
   void checkBase(SequenceId base, List<StoredDelta> parts) throws IOException {
+    if (base.isStub()) {
+      stubs.add(base);
+      return;
+    }
     getVerifier(base.getDeltas()).checkBase(base, parts);
     compactedBaseCount += base.equals(base.getSeedBase()) ? 0 : 1;
+    incrementalLayerCount += base.isIncremental() ? 1 : 0;
     multipartBaseCount += parts.size() > 1 ? 1 : 0;
   }
 

@@ -61,7 +61,7 @@ final class ExpectedSource {
   private final Map<LogPosition, Write> provenWrites;
 
   /** The key that has signed each proof. The clones share this map too. */
-  private final Map<Long, Long> keyIdsByMac;
+  private final Map<WriteProof, Long> keyIdsByProof;
 
   private Lineage lineage;
   private int breakCount;
@@ -86,8 +86,8 @@ final class ExpectedSource {
       int timeline,
       List<Write> restoredWrites,
       Map<LogPosition, Write> provenWrites,
-      Map<Long, Long> keyIdsByMac) {
-    this.keyIdsByMac = keyIdsByMac;
+      Map<WriteProof, Long> keyIdsByProof) {
+    this.keyIdsByProof = keyIdsByProof;
     this.provenWrites = provenWrites;
     this.name = name;
     this.timeline = timeline;
@@ -108,7 +108,7 @@ final class ExpectedSource {
             timeline,
             firstLineage.writes.subList(0, restoredCount),
             provenWrites,
-            keyIdsByMac);
+            keyIdsByProof);
     clone.firstLineage.writes.addAll(
         firstLineage.writes.subList(restoredCount, firstLineage.writes.size()));
     clone.recordBreak(0);
@@ -280,7 +280,7 @@ final class ExpectedSource {
 
   /** Records which write the service's log ended with when it issued {@code proof}. */
   void recordProof(WriteProof proof, long keyId) {
-    keyIdsByMac.putIfAbsent(proof.mac(), keyId);
+    keyIdsByProof.putIfAbsent(proof, keyId);
     provenWrites.computeIfAbsent(
         new LogPosition(proof.position(), proof.fingerprint()),
         _ ->
@@ -291,7 +291,7 @@ final class ExpectedSource {
   }
 
   boolean isSignedWithKey(WriteProof proof, long keyId) {
-    return proof.mac() != 0 && Long.valueOf(keyId).equals(keyIdsByMac.get(proof.mac()));
+    return proof.mac() != 0 && Long.valueOf(keyId).equals(keyIdsByProof.get(proof));
   }
 
   /** Returns null if {@code proof} names no write of this timeline, or no service has issued it. */

@@ -1,7 +1,16 @@
 package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.systemtests.simulation.Checks.requireTrue;
+import static java.util.stream.Collectors.toSet;
 
+import io.crosscut.admin.wait.DependencyRules;
+import io.crosscut.client.wait.WaitResult.State;
+import io.crosscut.connector.external.WaitSupport.MarkerContent;
+import io.crosscut.connector.external.WaitSupport.Presence;
+import io.crosscut.connector.source.Marker;
+import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.externalclient.WaitToken;
 import io.crosscut.platform.Disk;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.FrameSetId;
@@ -24,16 +33,23 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
 
 /** Compares the records of every saved cut on one standby's disk with the clients' true history. */
 final class ExternalCutChecker {
   /** A record is a tag, the key's length, and the key. */
   private static final int KEY_OFFSET = 2;
 
+  private static final int WAIT_COUNT = 64;
+
   private final Map<Long, ExternalWrite> writesById;
   private final Map<Long, Long> openedAtNanosByEpoch;
+  private final Set<ExternalServer> servers;
   private final DurableState state;
   private final StoreReader reader;
   private final Map<String, SourceContent> contentsBySource = new HashMap<>();
@@ -45,6 +61,7 @@ final class ExternalCutChecker {
     long epoch;
     long untrackedWriteCount;
     long missingDependencyCount;
+    Marker marker;
 
     SourceContent(SequenceId sequence) {
       this.sequence = sequence;
@@ -60,6 +77,7 @@ final class ExternalCutChecker {
       Map<Long, Long> openedAtNanosByEpoch)
       throws IOException {
     this.writesById = writesById;
+    servers = writesById.values().stream().map(ExternalWrite::server).collect(toSet());
     this.openedAtNanosByEpoch = openedAtNanosByEpoch;
     StoreLayout layout = new StoreLayout(standby.dataDirectory());
     state =
@@ -102,6 +120,7 @@ final class ExternalCutChecker {
       checkFreshness(epoch, ids);
       lacksDependency |= added.stream().anyMatch(ExternalWrite::hasFalseDependency);
       checkFlag(epoch, lacksDependency);
+      checkWaits(epoch, ids);
       if (epoch == previousEpoch + 1 && previousEpoch > 0) {
         checkFindings(epoch, added, countsBefore);
       }
@@ -137,6 +156,65 @@ final class ExternalCutChecker {
         "rule 28: cut %d is %s",
         epoch,
         isFlagged ? "closed, but flagged" : "unflagged, but lacks a dependency");
+  }
+
+  /**
+   * Waits for the token of each write near the cut's end, which names that write's predecessors. A
+   * cut that is not flagged must confirm the tokens of its own writes.
+   */
+  private void checkWaits(long epoch, BitSet ids) {
+    Map<String, MarkerContent> contents = new HashMap<>();
+    List<ExternalWrite> writes =
+        LongStream.range(Math.max(0, ids.length() - WAIT_COUNT / 2), ids.length() + WAIT_COUNT / 2)
+            .mapToObj(writesById::get)
+            .filter(write -> write != null && write.token() != null)
+            .toList();
+    for (ExternalServer server : servers) {
+      contents.put(server.name, decodeContent(server, contentsBySource.get(server.name).marker));
+    }
+    boolean isFlagged =
+        !CutFlags.create(state.getTopology(), state.getRetention()).listBreaks(epoch).isEmpty();
+    DependencyRules rules = new DependencyRules(epoch, contents, 0, isFlagged, false, null);
+    for (ExternalWrite write : writes) {
+      boolean isConfirmed =
+          rules.evaluateToken(new WaitToken(write.token(), Optional.empty()), true).state()
+              == State.SAVED;
+      boolean isSafe = !isFlagged && !write.hasFalseDependency();
+      requireTrue(
+          !isConfirmed
+              || (isSafe && write.predecessors().stream().allMatch(id -> ids.get(id.intValue()))),
+          "rule 19: cut %d confirms the token of write %d, but is flagged or lacks what it names",
+          epoch,
+          write.id());
+      requireTrue(
+          isConfirmed || !isSafe || !ids.get((int) write.id()),
+          "rule 19: cut %d has write %d, but does not confirm its token",
+          epoch,
+          write.id());
+    }
+  }
+
+  /** A position has the length of the log's prefix, and the ids of further writes. */
+  private static MarkerContent decodeContent(ExternalServer server, Marker marker) {
+    ByteBuffer input = ByteBuffer.wrap(marker.positions().getFirst().bytes());
+    int logLength = input.getInt();
+    Set<Long> extraIds = new HashSet<>();
+    while (input.hasRemaining()) {
+      extraIds.add(input.getLong());
+    }
+    return dependency -> {
+      if (dependency.streamId() != server.streamId) {
+        return Presence.FOREIGN;
+      }
+      boolean isPresent =
+          switch (dependency) {
+            case PositionDependency position -> position.position() <= logLength;
+            case ItemDependency item ->
+                extraIds.contains(Long.valueOf(item.itemId()))
+                    || server.isInLog(Long.parseLong(item.itemId()), logLength);
+          };
+      return isPresent ? Presence.PRESENT : Presence.ABSENT;
+    };
   }
 
   /** An item on which no write depends is promised only once the log has it. */
@@ -211,6 +289,7 @@ final class ExternalCutChecker {
         RestoreCheck.readDeltas(reader, sequence, IntervalSet.ofRange(content.epoch + 1, epoch))) {
       addRecords(delta, content.ids);
       MarkerEntry entry = delta.manifest().markerEntry();
+      content.marker = entry.marker();
       content.untrackedWriteCount += delta.manifest().countUntrackedWrites().deltaCount();
       content.missingDependencyCount += entry.findings().missingDependencyCount();
     }

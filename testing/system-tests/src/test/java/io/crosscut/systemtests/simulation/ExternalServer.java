@@ -42,6 +42,8 @@ final class ExternalServer {
   /** The log before this index has expired. */
   int firstRetainedIndex;
 
+  boolean delaysSnapshot;
+
   ExternalServer(String name, long streamId, boolean hasItems) {
     this.name = name;
     this.streamId = streamId;

@@ -3,6 +3,8 @@ package io.crosscut.systemtests.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.external.CutClosure.ItemListing;
+import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.external.DependencyCursor;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationWriter;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +58,14 @@ final class ExternalSource implements Source, CutClosure {
 
   private final ExternalServer server;
 
+  private final BooleanSupplier isPartitioned;
+
   ExternalSource(ExternalServer server) {
+    this(server, () -> false);
+  }
+
+  ExternalSource(ExternalServer server, BooleanSupplier isPartitioned) {
+    this.isPartitioned = isPartitioned;
     this.server = server;
   }
 
@@ -73,6 +83,9 @@ final class ExternalSource implements Source, CutClosure {
   @Override
   public SourceSnapshot openSnapshot() throws IOException {
     requireReachable();
+    if (server.delaysSnapshot) {
+      throw new IOException(server + " has not finished its snapshot");
+    }
     List<Long> ids = server.writesById.keySet().stream().sorted().toList();
     Content content = createContent(server.log.size(), ids);
     return new SourceSnapshot() {
@@ -234,7 +247,7 @@ final class ExternalSource implements Source, CutClosure {
   }
 
   private void requireReachable() throws IOException {
-    if (server.failsCall.getAsBoolean()) {
+    if (isPartitioned.getAsBoolean() || server.failsCall.getAsBoolean()) {
       throw new IOException(server + " is unreachable");
     }
   }

@@ -2,7 +2,10 @@ package io.crosscut.systemtests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.admin.ClusterStatus;
+import io.crosscut.admin.SimulatedStatus;
 import io.crosscut.client.HybridTimestamp;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.simulation.Simulation;
 import java.time.Duration;
@@ -63,6 +66,22 @@ final class ForgedTokenTest {
     assertThat(system.checker.expected.getTopology().listCurrentSources())
         .extracting(SourceHistory::generations)
         .allMatch(generations -> generations.size() == (epoch > 10_000 ? 2 : 1));
+  }
+
+  @Test
+  @KnownBug(ids = "KB30", failure = "restorable span")
+  void restorableSpanOmitsSkippedEpochs() {
+    system.runUntilReplicated(5, TIMEOUT);
+    TokenForger.sendUnverifiedWrite(primary, source, new HybridTimestamp(1_000, 0, 0));
+    system.runUntilReplicated(1_020, TIMEOUT.multipliedBy(2));
+
+    ClusterStatus status =
+        SimulatedStatus.buildStatus(
+            primary.config, system.checker.expected.getTopology(), system.getLatestReading());
+
+    assertThat(Duration.ofMillis(status.restorable().spanMs()))
+        .as("restorable span")
+        .isLessThanOrEqualTo(Duration.ofNanos(simulation.getNowNanos()));
   }
 
   @Test

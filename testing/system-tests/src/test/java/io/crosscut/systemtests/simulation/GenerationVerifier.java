@@ -24,6 +24,7 @@ final class GenerationVerifier {
   private final ExpectedSource source;
   private final SourceTopology definition;
   private final Map<Long, FirstCopy> firstCopies = new HashMap<>();
+  private final Map<SequenceId, List<Long>> partChainsByLayer = new HashMap<>();
   private final Set<Long> sealedEpochs = new HashSet<>();
   private final List<Integer> recordCounts = new ArrayList<>();
   private final RecordRestorer restorer = new RecordRestorer(this::checkRecord);
@@ -81,7 +82,13 @@ final class GenerationVerifier {
         .offset();
   }
 
+  /** Checks a complete layer, which every node must build with the same records (rule 32). */
   void checkBase(SequenceId base, List<StoredDelta> parts) throws IOException {
+    List<Long> partChains = parts.stream().map(part -> part.manifest().getChain()).toList();
+    requireTrue(
+        partChains.equals(partChainsByLayer.computeIfAbsent(base, _ -> partChains)),
+        "rule 32: two copies of layer %s differ",
+        base);
     List<ModelState.Element> elements = new ArrayList<>();
     RecordRestorer baseRestorer =
         new RecordRestorer(
@@ -104,12 +111,28 @@ final class GenerationVerifier {
             ? source.getSnapshot(snapshotIndex)
             : restoreThrough(base.baseEpoch());
     requireTrue(
-        elements.equals(ExpectedSource.computeState(expected, snapshotIndex)),
+        (base.isIncremental() ? applyLayer(base, elements) : elements)
+            .equals(ExpectedSource.computeState(expected, snapshotIndex)),
         "P3: base %s differs from the state of its cut",
         base);
     if (!base.equals(sequence.getSeedBase())) {
       compactedPosition = Math.max(compactedPosition, getMarkerPosition(base.baseEpoch()));
     }
+  }
+
+  /** Returns the state that {@code records} produce from the true state before {@code layer}. */
+  private List<ModelState.Element> applyLayer(SequenceId layer, List<ModelState.Element> records)
+      throws IOException {
+    Lineage.Prefix start =
+        layer.firstEpoch() > sequence.generation()
+            ? restoreThrough(layer.firstEpoch() - 1)
+            : snapshotIndex < 0
+                ? new Lineage.Prefix(lineage, 0)
+                : source.getSnapshot(snapshotIndex);
+    ModelState state = new ModelState();
+    state.applyElements(ExpectedSource.computeState(start, snapshotIndex));
+    state.applyElements(records);
+    return state.listElements();
   }
 
   /**

@@ -197,9 +197,10 @@ final class LifeCycleScenarioTest extends Scenario {
     simulation.getNetwork().partition(system.getPrimary().hosts, SimulatedClusters.STANDBYS);
     victim.startIfStopped();
     system.getNode("standby-0").startIfStopped();
-    simulation.runFor(FAULT_DURATION);
+    long rollbackNanos = simulation.getNowNanos();
+    simulation.runFor(FAULT_DURATION.plusSeconds(1));
 
-    assertThat(system.getLatestReading().confirmed()).isFalse();
+    assertThat(system.getConfirmedReadStartNanos()).isPositive().isLessThanOrEqualTo(rollbackNanos);
   }
 
   private void awaitExpiry(long epoch) {

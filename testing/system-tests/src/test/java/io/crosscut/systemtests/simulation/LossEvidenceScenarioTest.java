@@ -3,7 +3,6 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.WriteProof;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.DiskFile;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
@@ -24,9 +23,8 @@ final class LossEvidenceScenarioTest extends PaymentScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB11", failure = UNCLOSED_CUTS)
-  void cutsAreFlaggedAlthoughAClientOfAnEarlierReleaseHasExited() {
-    assertCutsAreClosedOrFlagged();
+  void cutsAreReportedAsUntrackedIfAClientWithoutDependenciesHasExited() {
+    assertUnclosedCutsAreUntracked();
   }
 
   @Test

@@ -37,6 +37,13 @@ final class LostCopyFaults {
     return !destroyedFrames.isEmpty();
   }
 
+  /** Returns the cuts that may need a destroyed frame. */
+  IntervalSet listDependentCuts() {
+    return destroyedFrames.stream()
+        .map(this::findDependentCuts)
+        .reduce(IntervalSet.EMPTY, IntervalSet::unite);
+  }
+
   /** Returns whether the newest saved cut, or a later one, needs a destroyed frame. */
   boolean mayLoseNewestCut() {
     return destroyedFrames.stream()

@@ -339,22 +339,11 @@ final class ModelService {
   }
 
   private Response createResponse(Write write) {
-    WriteProof proof = evidence.signProof(log.readProof());
-    history.recordProof(proof, readKeyId());
-    HybridTimestamp clock = readClock();
     // Clients reconnect every few epochs, so that their contexts have to merge proofs.
-    return new Response(
-        write,
-        new WriteProof(
-            proof.source(),
-            proof.position(),
-            proof.fingerprint(),
-            proof.epoch(),
-            proof.savedEpoch(),
-            proof.mac(),
-            connectionIdBase + clock.epoch() / 4),
-        clock,
-        history.mayHaveBreak());
+    long connectionId = connectionIdBase + readClock().epoch() / 4;
+    WriteProof proof = evidence.signProof(log.readProof(), connectionId);
+    history.recordProof(proof, readKeyId());
+    return new Response(write, proof, readClock(), history.mayHaveBreak());
   }
 
   private void publishWrite(Write write) {

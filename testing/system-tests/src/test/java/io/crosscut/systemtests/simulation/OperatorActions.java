@@ -164,6 +164,19 @@ final class OperatorActions {
         });
   }
 
+  /**
+   * Starts {@code promote --cut}, and concurrently a promotion of the final cut if {@code
+   * hasRival}.
+   */
+  void rewindTimeline(long epoch, boolean hasRival) {
+    promoting = true;
+    pendingPromotionCount = hasRival ? 2 : 1;
+    getOperator().rewindTimeline(() -> epoch, this::acceptPromotion);
+    if (hasRival) {
+      operators.getLast().promoteTimeline(this::acceptPromotion);
+    }
+  }
+
   /** Starts a promotion with {@code --accept-loss-after}. */
   void promoteNewestIntactCut() {
     long intactEpoch =
@@ -226,7 +239,7 @@ final class OperatorActions {
         finalEpoch,
         system.checker.getSavedEpoch());
     try {
-      system.startPromotedPrimary(finalEpoch);
+      system.startPromotedPrimary(promotion.getEpoch());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -51,8 +51,13 @@ final class OperatorSlipScenarioTest extends Scenario {
 
   @Test
   void outageWithoutABreakLeavesNoHold() {
-    startSystem(RETENTION_S, 1);
+    startSystem(3600, 1);
     system.getPrimary().getHost(getSource(0)).losePower();
+    // The floor then reaches the last cut in one step. A last small step would not pay for a base.
+    Duration retention = Duration.ofMillis(Math.round(RETENTION_S * 1000));
+    system.editRetention(retention);
+    simulation.runFor(FAULT_DURATION);
+    operator.getOperator().lowerRetention(retention);
     simulation.runFor(FAULT_DURATION);
     assertThat(system.checker.expected.getRetention().heldEpochs()).hasSize(1);
 

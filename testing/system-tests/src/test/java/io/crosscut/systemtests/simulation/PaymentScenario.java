@@ -3,6 +3,7 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.ProofReader;
+import io.crosscut.admin.RestorableCuts;
 import io.crosscut.admin.SavedHistory;
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.wait.TokenEvaluator;
@@ -172,6 +173,29 @@ abstract class PaymentScenario extends Scenario {
 
   /** Allows {@link #TIMEOUT} for the evidence to arrive, and checks every restorable cut. */
   void assertCutsAreClosedOrFlagged() {
+    assertThat(findUnclosedUnflaggedCuts().listRanges()).as(UNCLOSED_CUTS).isEmpty();
+  }
+
+  /**
+   * Nothing has reported the loss, so no node can flag the cuts with {@link #message}. A reader
+   * must learn that the first of them, and no earlier cut, adds a write that was not checked (rule
+   * 22).
+   */
+  void assertUnclosedCutsAreUntracked() {
+    IntervalSet unclosedEpochs = findUnclosedUnflaggedCuts();
+    assertThat(unclosedEpochs.isEmpty()).as("every cut is closed or flagged").isFalse();
+    long firstEpoch = unclosedEpochs.findFirstPresent(1);
+    RestorableCuts cuts =
+        RestorableCuts.create(system.getLatestReading(), system.checker.expected.getTopology());
+
+    assertThat(cuts.getCaveats(firstEpoch - 1).formatWarnings(firstEpoch - 1)).isEmpty();
+    for (long epoch : List.of(firstEpoch, unclosedEpochs.getLast())) {
+      assertThat(cuts.getCaveats(epoch).formatWarnings(epoch))
+          .contains("untracked writes", "from cut " + firstEpoch + ".");
+    }
+  }
+
+  private IntervalSet findUnclosedUnflaggedCuts() {
     simulation.runFor(TIMEOUT);
     CutFlags flags = getFlags();
     IntervalSet unclosedEpochs = IntervalSet.EMPTY;
@@ -184,7 +208,7 @@ abstract class PaymentScenario extends Scenario {
         }
       }
     }
-    assertThat(unclosedEpochs.listRanges()).as(UNCLOSED_CUTS).isEmpty();
+    return unclosedEpochs;
   }
 
   void requireRefusedWait(List<WriteProof> proofs) {

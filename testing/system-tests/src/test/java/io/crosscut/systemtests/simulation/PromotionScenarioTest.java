@@ -7,6 +7,7 @@ import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.simulation.SimulatedClusters;
@@ -47,6 +48,28 @@ final class PromotionScenarioTest extends Scenario {
 
     assertSwitchoverIsLossless();
     assertThat(addition).isCompleted();
+  }
+
+  /** {@link PromiseChecker} requires that no saved cut vanishes, and checks the new timeline's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rewindContinuesAnEarlierCutAndKeepsTheLaterOnes(boolean hasRival) {
+    long epoch = system.checker.getAnnouncedEpoch();
+    simulation.runFor(Duration.ofMillis(500));
+
+    operator.rewindTimeline(epoch, hasRival);
+    Promotion promotion = awaitPromotion();
+    awaitFreshCut();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    long finalEpoch = promotion.finalWatermark().epoch();
+    assertThat(finalEpoch).isGreaterThan(epoch);
+    assertThat(promotion.getEpoch()).isIn(epoch, hasRival ? finalEpoch : epoch);
+    assertThat(system.checker.getSavedEpoch()).isGreaterThan(finalEpoch);
+    assertThat(
+            IntervalSet.ofRange(epoch, finalEpoch)
+                .subtract(system.checker.getAnnouncedWatermark().savedEpochs()))
+        .isEqualTo(IntervalSet.EMPTY);
   }
 
   @Test

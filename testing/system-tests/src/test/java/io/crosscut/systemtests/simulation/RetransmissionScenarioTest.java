@@ -82,6 +82,8 @@ final class RetransmissionScenarioTest extends Scenario {
     simulation.getHost("standby-0").wipeDisk();
     system.checker.recordDiskLoss("standby-0");
 
+    // Until the delta is resent, further writes could exceed the backlog limit and cause a reseed.
+    system.getPrimary().stopClients();
     SimulatedClusters.STANDBYS.forEach(name -> system.setDiskLimit(name, Long.MAX_VALUE));
     simulation.getNetwork().healAll();
     system.listNodes().forEach(SimulatedNode::startIfStopped);

@@ -27,7 +27,7 @@ abstract class Scenario {
     system.runUntilReplicated(savedEpoch, TIMEOUT);
   }
 
-  /** Makes the standbys ignore requests to relay a subscription, like those of protocol 3. */
+  /** Makes the standbys ignore requests to relay a subscription. */
   void disableRelays() {
     simulation
         .getNetwork()

@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Runs a range of seeds in parallel. docs/simulation.md describes the {@code simulation.*}
+ * Runs a range of seeds in parallel. docs/design/testing.md describes the {@code simulation.*}
  * properties.
  */
 final class SeedRunner {
@@ -77,7 +77,7 @@ final class SeedRunner {
         Locale.ROOT,
         "%d seeds passed and %d failed: %d events, %d simulated seconds, %d cuts, %d writes, %d"
             + " faults, %d diverged sources, %d promotions, %d seeded generations, %d moves, %d"
-            + " compacted bases, %d bases of several parts%s%n",
+            + " compacted layers, %d of them incremental, %d bases of several parts%s%n",
         results.size(),
         failures.size(),
         sumResults(SeededRun.Result::eventCount),
@@ -90,6 +90,7 @@ final class SeedRunner {
         sumResults(SeededRun.Result::seededGenerationCount),
         sumResults(SeededRun.Result::moveCount),
         sumResults(SeededRun.Result::compactedBaseCount),
+        sumResults(SeededRun.Result::incrementalLayerCount),
         sumResults(SeededRun.Result::multipartBaseCount),
         results.entrySet().stream()
             .max(Comparator.comparingLong(entry -> entry.getValue().convergenceMs()))

@@ -40,6 +40,7 @@ final class SeededRun {
       long seededGenerationCount,
       long moveCount,
       int compactedBaseCount,
+      int incrementalLayerCount,
       int multipartBaseCount) {}
 
   private static final long SERIALIZING_SEED_INTERVAL = 10;
@@ -129,6 +130,9 @@ final class SeededRun {
           && (seed % EXPIRY_CHECK_SEED_INTERVAL == 0 || operator.findPromotion().isPresent())) {
         system.runUntilFreed(lastEpoch, TIMEOUT);
       }
+      if (!system.lostCopies.hasDestroyedFrame()) {
+        LayerCheck.runUntilLayersAreEqual(system, TIMEOUT);
+      }
       system.runUntil(
           "an alert flags the untracked writes that depend on lost ones",
           system.checker.flags::areLateFlagsStored,
@@ -170,6 +174,7 @@ final class SeededRun {
               .mapToLong(source -> source.placement().assignments().size() - 1)
               .sum(),
           system.checker.expected.getCompactedBaseCount(),
+          system.checker.expected.getIncrementalLayerCount(),
           system.checker.expected.getMultipartBaseCount());
     } catch (AssertionError | IOException | RuntimeException e) {
       String message = String.valueOf(e.getMessage());

@@ -174,6 +174,14 @@ final class SimulatedOperator {
         () -> promoteTimeline(droppedCuts, callback));
   }
 
+  /** Repeats a promotion of the cut that {@code rewindEpoch} supplies, or else of the final one. */
+  void rewindTimeline(Supplier<Long> rewindEpoch, Consumer<Promotion> callback) {
+    sendRequest(
+        () -> requestPromotion(getDecisions(), null, IntervalSet.EMPTY, rewindEpoch.get()),
+        callback,
+        () -> rewindTimeline(rewindEpoch, callback));
+  }
+
   /** Repeats the steps of {@code PlannedSwitchover}, which blocks, until they succeed. */
   void switchTimeline(Consumer<Promotion> callback) {
     platform
@@ -259,6 +267,11 @@ final class SimulatedOperator {
 
   private CompletableFuture<Promotion> requestPromotion(
       DecisionSession session, SealEvidence seal, IntervalSet droppedCuts) {
+    return requestPromotion(session, seal, droppedCuts, null);
+  }
+
+  private CompletableFuture<Promotion> requestPromotion(
+      DecisionSession session, SealEvidence seal, IntervalSet droppedCuts, Long rewindEpoch) {
     return session.promoteTimeline(
         new DecisionSession.PromotionRequest(
             2,
@@ -266,7 +279,9 @@ final class SimulatedOperator {
             "simulation",
             seal,
             Duration.ofSeconds(2),
-            droppedCuts));
+            droppedCuts,
+            null,
+            rewindEpoch));
   }
 
   /** Has {@code epoch} in {@code keptEpochs} from the grant until the request to release it. */

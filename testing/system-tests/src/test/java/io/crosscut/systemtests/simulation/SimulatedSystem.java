@@ -2,6 +2,8 @@ package io.crosscut.systemtests.simulation;
 
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.platform.Platform;
+import io.crosscut.protocol.config.ArchiveConfig;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.simulation.ConfigTrees;
@@ -15,7 +17,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,6 +49,7 @@ final class SimulatedSystem {
       Stream.of(
               "io.microraft",
               "io.crosscut.agent",
+              "io.crosscut.archive",
               "io.crosscut.consensus",
               "io.crosscut.coordinator",
               "io.crosscut.protocol.epoch",
@@ -77,7 +82,10 @@ final class SimulatedSystem {
   private ClusterLayout layout;
   private ClusterConfig standbyConfig;
   private Duration editedRetention;
+  private ArchiveConfig archive;
+  private BiConsumer<Platform, Standby> standbyListener = (_, _) -> {};
   private WatermarkReader.Reading latestReading;
+  private long confirmedReadStartNanos;
 
   SimulatedSystem(Simulation simulation, SystemParameters parameters) {
     this(simulation, parameters, ClusterLayout.ONE_GROUP);
@@ -103,7 +111,7 @@ final class SimulatedSystem {
           .startProcess(
               name,
               platform ->
-                  new WatermarkPoller(platform, config, checker, reading -> latestReading = reading)
+                  new WatermarkPoller(platform, config, checker, this::createReadListener)
                       .readWatermark());
     }
   }
@@ -142,6 +150,16 @@ final class SimulatedSystem {
   void editRetention(Duration retention) {
     editedRetention = retention;
     editLayout(layout);
+  }
+
+  /**
+   * Adds {@code [archive]} before the standbys' first event. {@code listener} sees each of their
+   * starts.
+   */
+  void attachArchive(ArchiveConfig config, BiConsumer<Platform, Standby> listener) {
+    archive = config;
+    standbyListener = listener;
+    standbyConfig = createInitialConfig();
   }
 
   /** Returns the hosts from which a standby can learn of a promotion. */
@@ -201,6 +219,21 @@ final class SimulatedSystem {
 
   boolean isInTopology(ExpectedSource source) {
     return checker.expected.getTopology().findSource(source.timeline, source.name).isPresent();
+  }
+
+  private Consumer<WatermarkReader.Reading> createReadListener() {
+    long startNanos = simulation.getNowNanos();
+    return reading -> {
+      latestReading = reading;
+      if (reading.confirmed()) {
+        confirmedReadStartNanos = Math.max(confirmedReadStartNanos, startNanos);
+      }
+    };
+  }
+
+  /** Returns the simulated time at which the latest confirmed read began. */
+  long getConfirmedReadStartNanos() {
+    return confirmedReadStartNanos;
   }
 
   WatermarkReader.Reading getLatestReading() {
@@ -273,7 +306,7 @@ final class SimulatedSystem {
     if (editedRetention != null) {
       tree.put("retention_s", editedRetention.toMillis() / 1e3);
     }
-    return ConfigTrees.fromTree(tree);
+    return ConfigTrees.fromTree(tree).withHistory(null, archive);
   }
 
   private void startStandby(String name) {
@@ -284,6 +317,7 @@ final class SimulatedSystem {
             platform -> {
               Standby standby = Standby.start(platform, standbyConfig, name, RESERVE_OPTIONS);
               runningStandbys.put(name, standby);
+              standbyListener.accept(platform, standby);
               distribution.addReader(
                   platform,
                   () -> standby.updateConfig(standbyConfig, standbyConfig.getStandby(name)));

@@ -17,6 +17,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Limited bandwidth in the standby region, with bounds in simulated time. */
 final class StandbyBandwidthScenarioTest extends Scenario {
@@ -37,6 +39,28 @@ final class StandbyBandwidthScenarioTest extends Scenario {
           .as("%s of seed %d", LOSS_WINDOW, seed)
           .isLessThan(MAX_LOSS_WINDOW);
     }
+  }
+
+  /** A frame that is on its way to the node costs one more round trip. */
+  @ParameterizedTest
+  @ValueSource(strings = {"standby-0", "standby-2"})
+  void hedgesTheFramesOfACappedStandby(String standby) {
+    startUnderLoad();
+
+    var _ = simulation.getNetwork().limitHostBandwidth(standby, system.listHosts(), 1_600_000);
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(getMaxLossWindow()).as(LOSS_WINDOW).isLessThan(Duration.ofMillis(350));
+  }
+
+  @Test
+  void noByteCrossesTheLinkTwiceWhileAllDisksStall() {
+    startUnderLoad();
+    for (String standby : SimulatedClusters.STANDBYS) {
+      simulation.getHost(standby).getDisk().setSyncLatency(Duration.ofMillis(1500));
+    }
+
+    assertThat(measureLinkBytesPerPayloadByte()).as(LINK_BYTES).isLessThan(1.1);
   }
 
   @Test
@@ -64,7 +88,6 @@ final class StandbyBandwidthScenarioTest extends Scenario {
   }
 
   @Test
-  @KnownBug(ids = "KB59", failure = LINK_BYTES)
   void noByteCrossesTheLinkTwiceWhileTheStandbyNetworkIsCongested() {
     startUnderLoad();
     limitStandbyPairs(simulation, 500_000);
@@ -101,7 +124,6 @@ final class StandbyBandwidthScenarioTest extends Scenario {
 
   /** Each pair carries slightly more than a third of the load. */
   @Test
-  @KnownBug(ids = "KB57", failure = LOSS_WINDOW)
   void cutsStayFreshOnAnAlmostSaturatedStandbyNetwork() {
     for (int seed = 1; seed <= 4; seed++) {
       Simulation run = startSimulation(seed, 16 << 10);

@@ -82,6 +82,7 @@ record SystemParameters(
     private Double retentionS;
     private Long diskLimitBytes;
     private Long backlogLimitBytes;
+    private boolean hasExistingData;
     private boolean growsTopology;
 
     Builder withEpochIntervalMs(int value) {
@@ -149,6 +150,11 @@ record SystemParameters(
       return this;
     }
 
+    Builder withExistingData(boolean value) {
+      hasExistingData = value;
+      return this;
+    }
+
     Builder withGrowingTopology(boolean value) {
       growsTopology = value;
       return this;
@@ -169,7 +175,7 @@ record SystemParameters(
           retentionS,
           diskLimitBytes,
           backlogLimitBytes,
-          /* hasExistingData= */ false,
+          hasExistingData,
           growsTopology);
     }
   }

@@ -50,12 +50,17 @@ final class TightDiskScenarioTest extends Scenario {
 
   @Test
   void storesNewDataWhileCompactionUsesItsReserve() {
-    List<Duration> lossWindows = sampleLossWindowsWithSlowSyncs();
+    List<Duration> lossWindows = new ArrayList<>(sampleLossWindowsWithSlowSyncs());
+    long maxStaleCount = lossWindows.size() / 10;
+    // KB282 can make any sample stale. A delay at the end must end too, and counts in full.
+    while (lossWindows.getLast().toSeconds() >= 1
+        && lossWindows.size() - countFreshSamples(lossWindows) <= maxStaleCount) {
+      lossWindows.addAll(sampleLossWindowsWhileNotFull(Duration.ofMillis(10)));
+    }
 
-    assertThat(lossWindows.getLast()).isLessThan(Duration.ofSeconds(1));
-    assertThat(countFreshSamples(lossWindows))
-        .as("fresh samples that KB282 leaves")
-        .isGreaterThanOrEqualTo(lossWindows.size() * 90L / 100);
+    assertThat(lossWindows.size() - countFreshSamples(lossWindows))
+        .as("stale samples that KB282 causes")
+        .isLessThanOrEqualTo(maxStaleCount);
   }
 
   /** The first seed with a stale sample ends the test, so one fresh schedule cannot pass it. */

@@ -14,6 +14,7 @@ import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.topology.Topology;
 import java.util.ArrayList;
@@ -207,15 +208,21 @@ final class TokenChecker {
       requireTrue(!result.flagged(), "wait: flagged cut %d confirms a token", result.epoch());
       requireTrue(
           !sample.isDuplicate(), "wait: cut %d confirms another fingerprint", result.epoch());
+      // A node can have the promotion's watermark before its record.
+      Promotion promotion = history.retention().getPolicy().promotion();
+      long keptEpoch =
+          promotion != null && promotion.isRewind() && timeline < promotion.timeline()
+              ? promotion.getEpoch()
+              : result.epoch();
       for (Write write : sample.writes()) {
         requireTrue(
             checker
                 .savedCuts
-                .getContent(result.epoch())
+                .getContent(keptEpoch)
                 .get(checker.expected.getSource(timeline, write.source))
                 .contains(write),
             "wait: cut %d lacks %s, but confirms its token of epoch %d",
-            result.epoch(),
+            keptEpoch,
             write,
             sample.token().timestamp().epoch());
       }

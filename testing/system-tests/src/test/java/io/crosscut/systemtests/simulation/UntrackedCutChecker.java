@@ -22,15 +22,17 @@ final class UntrackedCutChecker {
   private IntervalSet trackedEpochs = IntervalSet.EMPTY;
 
   private long previousEpoch;
+  private boolean hasEarlierCause;
 
   void addCut(CutClosure cut) {
     if (cut.hasUntrackedWrite && cut.epoch == previousEpoch + 1) {
       requiredEpochs = requiredEpochs.add(cut.epoch);
     } else if (cut.hasUntrackedWrite) {
       requiredGaps.add(IntervalSet.ofRange(previousEpoch + 1, cut.epoch));
-    } else if (!cut.mayHaveUncheckedProof) {
+    } else if (!cut.mayHaveUncheckedProof && !(cut.finishesMove && hasEarlierCause)) {
       trackedEpochs = trackedEpochs.add(cut.epoch);
     }
+    hasEarlierCause |= cut.hasUntrackedWrite || cut.mayHaveUncheckedProof;
     previousEpoch = cut.epoch;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.client.HybridTimestamp;
 import io.crosscut.client.WriteProof;
+import io.crosscut.client.wait.WaitResult;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import java.util.List;
@@ -49,6 +50,37 @@ final class UntrackedWriteScenarioTest extends PaymentScenario {
     assertThat(getHistory(database).breaks()).isEmpty();
   }
 
+  /** Such a proof can have replaced the import of a write that a snapshot with memory has lost. */
+  @Test
+  void proofWithAChangedConnectionIdIsNeitherTrackedNorConfirmed() {
+    startGroups(1);
+    row = writeRow();
+    WriteProof issued = row.replyProof;
+    WriteProof edited = issued.withConnection(issued.connectionId() + 1, issued.mac());
+
+    long epoch = saveMessage(edited);
+
+    assertThat(getUntrackedCuts()).isEqualTo(IntervalSet.ofRange(epoch, epoch));
+    requireWaitState(List.of(issued), WaitResult.State.SAVED);
+    requireWaitState(List.of(edited), WaitResult.State.PENDING);
+    operator.promoteTimeline();
+    awaitPromotion();
+    requireWaitState(List.of(edited), WaitResult.State.UNPROVEN);
+  }
+
+  @Test
+  void replacedStandbysVerifyTheProofsOfAnEndedTimeline() {
+    startWithoutClients();
+    row = writeRow();
+    assertThat(tryAwaitNewCut()).isTrue();
+    operator.promoteTimeline();
+    awaitPromotion();
+
+    loseEachStandbyDisk();
+
+    requireWaitState(List.of(row.replyProof), WaitResult.State.SAVED);
+  }
+
   @Test
   void firstCutOfASeededBaseIsUntracked() {
     startGroups(1);
@@ -73,17 +105,21 @@ final class UntrackedWriteScenarioTest extends PaymentScenario {
     startGroups(1);
     long epoch = saveMessage(removeMac(writeRow().replyProof));
     awaitCompaction(epoch);
+    loseEachStandbyDisk();
+
+    operator.promoteTimeline();
+
+    assertThat(awaitPromotion().finalWatermark().untrackedCuts())
+        .isEqualTo(IntervalSet.ofRange(epoch, epoch));
+  }
+
+  private void loseEachStandbyDisk() {
     for (String standby : region.config.standbys().stream().map(StandbyConfig::name).toList()) {
       assertThat(new DiskLossFaults(system).tryLoseStandbyDisk(simulation.getHost(standby)))
           .isTrue();
       system.getNode(standby).startIfStopped();
       simulation.runFor(TIMEOUT);
     }
-
-    operator.promoteTimeline();
-
-    assertThat(awaitPromotion().finalWatermark().untrackedCuts())
-        .isEqualTo(IntervalSet.ofRange(epoch, epoch));
   }
 
   private void startGroups(int queueGroup) {

@@ -9,6 +9,7 @@ import io.crosscut.protocol.message.Watermark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Reads the watermark continuously with the production reader, and has each reading checked. */
 final class WatermarkPoller {
@@ -19,16 +20,18 @@ final class WatermarkPoller {
   private final PromiseChecker checker;
   private final WatermarkReader reader;
   private final TokenChecker tokenChecker;
-  private final Consumer<WatermarkReader.Reading> listener;
+
+  /** Is called at the start of each read, and returns the listener of its result. */
+  private final Supplier<Consumer<WatermarkReader.Reading>> listenerFactory;
 
   WatermarkPoller(
       Platform platform,
       ClusterConfig config,
       PromiseChecker checker,
-      Consumer<WatermarkReader.Reading> listener) {
+      Supplier<Consumer<WatermarkReader.Reading>> listenerFactory) {
     this.platform = platform;
     this.checker = checker;
-    this.listener = listener;
+    this.listenerFactory = listenerFactory;
     reader = new WatermarkReader(platform, config);
     tokenChecker = new TokenChecker(platform, checker, config);
   }
@@ -36,6 +39,7 @@ final class WatermarkPoller {
   void readWatermark() {
     Watermark announced = checker.getAnnouncedWatermark();
     int timeline = checker.getSavedTimeline();
+    Consumer<WatermarkReader.Reading> listener = listenerFactory.get();
     long awaitedEpoch = platform.random().nextBoolean() ? announced.epoch() + 1 : 0;
     // The check runs in a task of its own, because the future would swallow its exception.
     var _ =

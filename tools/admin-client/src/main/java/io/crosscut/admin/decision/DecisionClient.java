@@ -9,7 +9,10 @@ import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
+import io.crosscut.protocol.message.DecisionProtocol.PlaceHold;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.DecisionProtocol.RemoveFollower;
+import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.transport.SystemEventLoop;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * answer.
  */
 public final class DecisionClient implements Closeable {
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
   private final SystemEventLoop loop;
   private final WatermarkReader reader;
   private final DecisionSession session;
@@ -47,21 +53,43 @@ public final class DecisionClient implements Closeable {
   }
 
   public CatalogView holdCut(long epoch) throws IOException {
-    return callSession(decisions -> decisions.holdCut(epoch));
+    return changeRetention(decisions -> decisions.holdCut(epoch));
+  }
+
+  public CatalogView placeHold(PlaceHold hold) throws IOException {
+    return changeRetention(decisions -> decisions.placeHold(hold));
   }
 
   /** See {@link DecisionSession#releaseHold}. */
   public boolean releaseHold(long epoch, @Nullable Long gracePeriodMs) throws IOException {
-    return callSession(decisions -> decisions.releaseHold(epoch, gracePeriodMs));
+    boolean wasHeld = callSession(decisions -> decisions.releaseHold(epoch, gracePeriodMs));
+    awaitReportedRetention(readCatalog().retention());
+    return wasHeld;
   }
 
   public CatalogView setRetention(Duration retention) throws IOException {
-    return callSession(decisions -> decisions.setRetention(retention));
+    return changeRetention(decisions -> decisions.setRetention(retention));
+  }
+
+  /** See {@link DecisionSession#setArchiveRetention}. */
+  public CatalogView setArchiveRetention(Duration retention) throws IOException {
+    return changeRetention(decisions -> decisions.setArchiveRetention(retention));
+  }
+
+  /** See {@link DecisionSession#detachArchive}. */
+  public CatalogView detachArchive(boolean abandonsEvictedCuts) throws IOException {
+    return changeRetention(decisions -> decisions.detachArchive(abandonsEvictedCuts));
   }
 
   /** See {@link DecisionSession#acknowledgeBreaks}. */
   public CatalogView acknowledgeBreaks(long epoch) throws IOException {
-    return callSession(decisions -> decisions.acknowledgeBreaks(epoch));
+    return changeRetention(decisions -> decisions.acknowledgeBreaks(epoch));
+  }
+
+  public CatalogView removeFollower(String location) throws IOException {
+    return callSession(
+        decisions ->
+            decisions.commitOperation(new RemoveFollower(location), DecisionSession.LOG_TIMEOUT));
   }
 
   /** See {@link DecisionSession#acquireLease}. */
@@ -78,6 +106,33 @@ public final class DecisionClient implements Closeable {
   /** See {@link DecisionSession#promoteTimeline}. */
   public Promotion promoteTimeline(PromotionRequest request) throws IOException {
     return callSession(decisions -> decisions.promoteTimeline(request));
+  }
+
+  private CatalogView changeRetention(
+      Function<DecisionSession, CompletableFuture<CatalogView>> call) throws IOException {
+    CatalogView view = callSession(call);
+    awaitReportedRetention(view.retention());
+    return view;
+  }
+
+  /**
+   * Waits until two nodes report the {@code committed} retention, so that every later reading has
+   * it. A node persists it only after the commit. The decision holds in any case, so this also
+   * returns if no node answers, and after {@link #REPORT_TIMEOUT}.
+   */
+  private void awaitReportedRetention(Retention committed) throws InterruptedIOException {
+    long startNanos = System.nanoTime();
+    try {
+      while (Futures.awaitResult(reader.awaitWatermark(0, Duration.ZERO)).reports().stream()
+              .anyMatch(report -> committed.isNewerThan(report.storage().retention()))
+          && System.nanoTime() - startNanos < REPORT_TIMEOUT.toNanos()) {
+        Futures.sleepFor(POLL_INTERVAL);
+      }
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException _) {
+      // The caller must still report the decision.
+    }
   }
 
   /** Runs {@code call} on the event loop, and waits for its result. */

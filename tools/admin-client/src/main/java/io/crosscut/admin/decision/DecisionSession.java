@@ -10,6 +10,7 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.NodeConfig.StandbyConfig;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol.AcknowledgeBreaks;
+import io.crosscut.protocol.message.DecisionProtocol.ActivateHost;
 import io.crosscut.protocol.message.DecisionProtocol.CatalogView;
 import io.crosscut.protocol.message.DecisionProtocol.CheckCut;
 import io.crosscut.protocol.message.DecisionProtocol.CheckPromotion;
@@ -19,6 +20,7 @@ import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.Confirmed;
 import io.crosscut.protocol.message.DecisionProtocol.Fence;
 import io.crosscut.protocol.message.DecisionProtocol.Fenced;
+import io.crosscut.protocol.message.DecisionProtocol.FinalizePlacement;
 import io.crosscut.protocol.message.DecisionProtocol.LogOperation;
 import io.crosscut.protocol.message.DecisionProtocol.Operation;
 import io.crosscut.protocol.message.DecisionProtocol.Outcome;
@@ -27,10 +29,15 @@ import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.DecisionProtocol.PutLease;
 import io.crosscut.protocol.message.DecisionProtocol.ReadCatalog;
 import io.crosscut.protocol.message.DecisionProtocol.ReleaseHold;
+import io.crosscut.protocol.message.DecisionProtocol.ReplacePlacement;
+import io.crosscut.protocol.message.DecisionProtocol.Rewind;
+import io.crosscut.protocol.message.DecisionProtocol.SetArchiveRetention;
 import io.crosscut.protocol.message.DecisionProtocol.SetRetention;
+import io.crosscut.protocol.message.HostPlacement;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.Watermark;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +62,7 @@ public final class DecisionSession {
    * @param timeout the limit for each step
    * @param droppedCuts the newest saved cuts, which are lost. The promotion omits them and any
    *     later lost cuts, unless an intact cut is saved before the fence
+   * @param rewindEpoch the saved cut that the timeline continues; null for the final one
    */
   public record PromotionRequest(
       int timeline,
@@ -62,7 +70,30 @@ public final class DecisionSession {
       String location,
       @Nullable SealEvidence seal,
       Duration timeout,
-      IntervalSet droppedCuts) {
+      IntervalSet droppedCuts,
+      @Nullable HostPlacement placement,
+      @Nullable Long rewindEpoch) {
+    public PromotionRequest(
+        int timeline,
+        UUID ownerId,
+        String location,
+        @Nullable SealEvidence seal,
+        Duration timeout,
+        IntervalSet droppedCuts,
+        @Nullable HostPlacement placement) {
+      this(timeline, ownerId, location, seal, timeout, droppedCuts, placement, null);
+    }
+
+    public PromotionRequest(
+        int timeline,
+        UUID ownerId,
+        String location,
+        @Nullable SealEvidence seal,
+        Duration timeout,
+        IntervalSet droppedCuts) {
+      this(timeline, ownerId, location, seal, timeout, droppedCuts, null);
+    }
+
     public PromotionRequest(
         int timeline,
         UUID ownerId,
@@ -102,7 +133,11 @@ public final class DecisionSession {
   }
 
   public CompletableFuture<CatalogView> holdCut(long epoch) {
-    return commitOperation(new PlaceHold(epoch));
+    return placeHold(new PlaceHold(epoch));
+  }
+
+  public CompletableFuture<CatalogView> placeHold(PlaceHold hold) {
+    return commitOperation(hold);
   }
 
   /** See {@link ReleaseHold} for {@code gracePeriodMs}. */
@@ -112,7 +147,7 @@ public final class DecisionSession {
         .thenCompose(
             retention ->
                 commitOperation(new ReleaseHold(epoch, retention.version(), gracePeriodMs))
-                    .thenApply(_ -> retention.heldEpochs().contains(epoch)));
+                    .thenApply(_ -> retention.listHolds().contains(epoch)));
   }
 
   /** See {@link SetRetention}. */
@@ -120,9 +155,56 @@ public final class DecisionSession {
     return commitOperation(new SetRetention(retention.toMillis()));
   }
 
+  /** See {@link SetArchiveRetention}. */
+  public CompletableFuture<CatalogView> setArchiveRetention(Duration retention) {
+    return commitOperation(new SetArchiveRetention(retention.toMillis(), false));
+  }
+
+  /** See {@link SetArchiveRetention}. */
+  public CompletableFuture<CatalogView> detachArchive(boolean abandonsEvictedCuts) {
+    return commitOperation(new SetArchiveRetention(0, abandonsEvictedCuts));
+  }
+
   /** See {@link AcknowledgeBreaks}. */
   public CompletableFuture<CatalogView> acknowledgeBreaks(long epoch) {
     return commitOperation(new AcknowledgeBreaks(epoch));
+  }
+
+  /** See {@link ReplacePlacement}. */
+  public CompletableFuture<CatalogView> replacePlacement(int timeline, HostPlacement successor) {
+    return commitOperation(new ReplacePlacement(timeline, successor));
+  }
+
+  /** See {@link FinalizePlacement}. */
+  public CompletableFuture<CatalogView> finalizePlacement(int timeline, int number) {
+    return commitOperation(new FinalizePlacement(timeline, number));
+  }
+
+  /** See {@link ActivateHost}. */
+  public CompletableFuture<CatalogView> activateHost(int timeline, String hostName) {
+    return commitOperation(new ActivateHost(timeline, hostName));
+  }
+
+  /**
+   * Asks each catalog node once whether it has persisted a promotion to {@code timeline} or a later
+   * one. Completes with true at the first that has, and with false once all have answered or
+   * failed.
+   */
+  public CompletableFuture<Boolean> probePromotion(int timeline) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    List<DecisionChannel> channels = getChannels(ClusterConfig.CATALOG_GROUP);
+    List<Outcome> outcomes = new ArrayList<>();
+    for (DecisionChannel channel : channels) {
+      channel.sendOperation(
+          new CheckPromotion(timeline),
+          outcome -> {
+            outcomes.add(outcome);
+            if (outcome instanceof Confirmed || outcomes.size() == channels.size()) {
+              result.complete(outcome instanceof Confirmed);
+            }
+          });
+    }
+    return result;
   }
 
   /** Keeps cut {@code cutEpoch} from expiring and the floor from moving. */
@@ -156,7 +238,7 @@ public final class DecisionSession {
                     ? CompletableFuture.completedFuture(view)
                     : fenceQuorum(request)
                         .thenCompose(this::dropLaterLostCuts)
-                        .thenCompose(nodes -> commitFinalCut(request, nodes)))
+                        .thenCompose(nodes -> commitFinalCut(request, nodes, view)))
         .thenCompose(
             view ->
                 callNodes(
@@ -225,8 +307,18 @@ public final class DecisionSession {
   }
 
   private CompletableFuture<CatalogView> commitFinalCut(
-      PromotionRequest request, FencedNodes nodes) {
+      PromotionRequest request, FencedNodes nodes, CatalogView view) {
     Watermark watermark = nodes.getFinalWatermark();
+    List<Rewind> rewinds =
+        new ArrayList<>(
+            view.promotions().isEmpty() ? List.of() : view.promotions().getLast().rewinds());
+    Long rewindEpoch = request.rewindEpoch();
+    // If a rewind's timeline has no cut, the promotion of the final cut undoes that rewind.
+    boolean followsRewind =
+        !rewinds.isEmpty() && rewinds.getLast().finalEpoch() == watermark.epoch();
+    if (rewindEpoch != null && (rewindEpoch < watermark.epoch() || followsRewind)) {
+      rewinds.add(new Rewind(request.timeline(), rewindEpoch, watermark.epoch()));
+    }
     Promotion promotion =
         new Promotion(
             request.timeline(),
@@ -234,8 +326,15 @@ public final class DecisionSession {
             request.ownerId(),
             request.location(),
             request.seal() != null,
-            /* dropsLostCuts= */ nodes.droppedCuts().getLast() > watermark.epoch());
+            /* dropsLostCuts= */ nodes.droppedCuts().getLast() > watermark.epoch(),
+            request.placement(),
+            rewinds);
     return awaitStoredCut(watermark.epoch(), request.timeout())
+        .thenCompose(
+            _ ->
+                promotion.isRewind()
+                    ? awaitStoredCut(promotion.getEpoch(), request.timeout())
+                    : CompletableFuture.<Void>completedFuture(null))
         .thenCompose(_ -> commitOperation(new CommitPromotion(promotion), request.timeout()));
   }
 

@@ -51,8 +51,13 @@ public final class LeaseRenewer {
   /** Moves the lease to the saved cut {@code epoch}, and lets the floor advance up to it. */
   public void advanceLease(long epoch) {
     grant = new LeaseGrant(grant.id(), epoch, Math.max(grant.floorLimit(), epoch), grant.purpose());
+    boolean isFirstAdvance = !hasAdvanced;
     hasAdvanced = true;
     recordProgress();
+    if (isFirstAdvance && !released) {
+      // This registers a follower, which may stop before the next renewal. A renewal repeats it.
+      var _ = session.commitLatestOperation(this::createOperation, DecisionSession.LOG_TIMEOUT);
+    }
   }
 
   /** Counts each change of {@code counter} as progress, like {@link #advanceLease}. */

@@ -61,7 +61,8 @@ public final class PlannedSwitchover implements Closeable {
     return Optional.empty();
   }
 
-  private static void requireIntactSources(CatalogClient catalog) throws IOException {
+  /** Throws if a source has diverged, because no seal can then be proven. */
+  public static void requireIntactSources(CatalogClient catalog) throws IOException {
     for (SourceHistory source : catalog.getTopology().listCurrentSources()) {
       if (source.isCurrentGenerationBroken()) {
         throw new IOException(

@@ -90,8 +90,7 @@ public final class ClusterReadiness {
       ClusterStatus status = catalog.getStatus();
       // After a promotion, an inherited standby may be down, and seeding takes as long as a
       // restore.
-      if (status.state() == ClusterStatus.State.HEALTHY
-          || lacksOnlyOtherProcesses(status, nodes)
+      if (isBackupWorking(status, nodes)
           || (cluster.listNodes(Role.STANDBY).isEmpty()
               && (status.state() == ClusterStatus.State.DEGRADED || !status.seeding().isEmpty()))) {
         return Optional.empty();
@@ -114,16 +113,16 @@ public final class ClusterReadiness {
   }
 
   /**
-   * Returns whether only services and spares outside {@code nodes} make {@code status} degraded.
+   * Returns whether {@code status} is healthy, or degraded only by flags, followers, or services
+   * and spares outside {@code nodes}.
    */
-  private static boolean lacksOnlyOtherProcesses(ClusterStatus status, List<LocalNode> nodes) {
+  private static boolean isBackupWorking(ClusterStatus status, List<LocalNode> nodes) {
     List<String> startedNames = nodes.stream().map(LocalNode::name).toList();
     return status.state().isFresh()
         && !status.newerCutsMayExist()
         && status.restorable().lost().isEmpty()
         && status.nodes().stream().allMatch(ClusterStatus.NodeStatus::isWorking)
         && status.sources().stream().allMatch(source -> source.refusedCopies().isEmpty())
-        && !status.failedProcesses().isEmpty()
         && status.failedProcesses().stream()
             .allMatch(
                 process ->

@@ -55,8 +55,14 @@ public final class Launcher implements AutoCloseable {
   }
 
   /** Starts {@code crosscut arguments}, appending its output to the two files. */
-  public synchronized Process startCommand(List<String> arguments, Path outputFile, Path errorFile)
+  public Process startCommand(List<String> arguments, Path outputFile, Path errorFile)
       throws IOException {
+    return startCommand(arguments, Redirect.from(new File("/dev/null")), outputFile, errorFile);
+  }
+
+  /** Also takes the command's standard input. */
+  public synchronized Process startCommand(
+      List<String> arguments, Redirect input, Path outputFile, Path errorFile) throws IOException {
     if (spawningThread.isShutdown()) {
       throw new IOException("cannot start crosscut " + arguments.getFirst() + " while stopping");
     }
@@ -71,7 +77,7 @@ public final class Launcher implements AutoCloseable {
     command.addAll(arguments);
     ProcessBuilder builder =
         new ProcessBuilder(command)
-            .redirectInput(new File("/dev/null"))
+            .redirectInput(input)
             .redirectOutput(Redirect.appendTo(outputFile.toFile()))
             .redirectError(Redirect.appendTo(errorFile.toFile()));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));

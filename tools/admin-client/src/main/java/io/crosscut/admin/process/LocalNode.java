@@ -24,7 +24,12 @@ public record LocalNode(
   public static List<LocalNode> listNodes(ClusterConfig config) {
     List<LocalNode> nodes = new ArrayList<>();
     for (NodeConfig node : config.listNodes()) {
-      int processCount = node.getRole() == Role.AGENT ? PROCESSES_PER_AGENT : 1;
+      // Several agents of one source are each other's spares.
+      int processCount =
+          node instanceof NodeConfig.AgentConfig agent
+                  && config.listAgentsOf(agent.source()).size() == 1
+              ? PROCESSES_PER_AGENT
+              : 1;
       for (int instance = 0; instance < processCount; instance++) {
         nodes.add(
             new LocalNode(

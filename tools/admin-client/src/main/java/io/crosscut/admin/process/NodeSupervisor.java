@@ -95,12 +95,16 @@ public class NodeSupervisor {
       if (isOwnNode(node) && findProcess(node).isEmpty()) {
         Path logFile = getLogFile(node);
         logStartOffsets.put(node, Files.exists(logFile) ? Files.size(logFile) : 0);
-        Process child =
-            launcher.startCommand(listArguments(node, getConfigFile()), logFile, logFile);
-        children.put(node, child);
-        processes.put(node, child.toHandle());
+        addChild(
+            node, launcher.startCommand(listArguments(node, getConfigFile()), logFile, logFile));
       }
     }
+  }
+
+  /** Makes {@code child}, which this process has started, the process of {@code node}. */
+  public final synchronized void addChild(LocalNode node, Process child) {
+    children.put(node, child);
+    processes.put(node, child.toHandle());
   }
 
   public final void sendSignal(List<LocalNode> selectedNodes, Signal signal) {

@@ -7,7 +7,6 @@ import io.crosscut.admin.SavedHistory;
 import io.crosscut.client.CausalToken;
 import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
-import io.crosscut.connector.source.Proof;
 import io.crosscut.platform.Futures;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import java.util.Comparator;
@@ -28,16 +27,9 @@ public final class TokenEvaluator {
 
   private record SourceKey(int timeline, String name) {}
 
-  private record ProofKey(SourceKey source, Proof proof) {
+  private record ProofKey(SourceKey source, WriteProof proof) {
     static ProofKey create(CausalToken token, WriteProof proof) {
-      return new ProofKey(
-          new SourceKey(token.timeline(), proof.source()),
-          new Proof(
-              proof.position(),
-              proof.fingerprint(),
-              proof.epoch(),
-              proof.savedEpoch(),
-              proof.mac()));
+      return new ProofKey(new SourceKey(token.timeline(), proof.source()), proof);
     }
   }
 
@@ -56,7 +48,7 @@ public final class TokenEvaluator {
     List<TokenRules> rules = tokens.stream().map(token -> new TokenRules(token, history)).toList();
     List<Optional<WaitResult>> earlyResults =
         rules.stream().map(TokenRules::findResultWithoutProofs).toList();
-    Map<SourceKey, Set<Proof>> proofsBySource = new LinkedHashMap<>();
+    Map<SourceKey, Set<WriteProof>> proofsBySource = new LinkedHashMap<>();
     for (int index = 0; index < tokens.size(); index++) {
       CausalToken token = tokens.get(index);
       for (WriteProof proof : token.proofs()) {
@@ -106,11 +98,11 @@ public final class TokenEvaluator {
         .handle((_, _) -> result);
   }
 
-  private void sendQueries(SourceKey source, Set<Proof> proofs) {
-    for (List<Proof> page :
+  private void sendQueries(SourceKey source, Set<WriteProof> proofs) {
+    for (List<WriteProof> page :
         proofs.stream()
             // A standby then reads each delta's index once.
-            .sorted(Comparator.comparingLong(Proof::position))
+            .sorted(Comparator.comparingLong(WriteProof::position))
             .gather(Gatherers.windowFixed(MAX_PROOFS_PER_QUERY))
             .toList()) {
       CompletableFuture<List<Verdict>> answer =

@@ -6,6 +6,7 @@ import io.crosscut.client.WriteProof;
 import io.crosscut.client.wait.WaitResult;
 import io.crosscut.client.wait.WaitResult.State;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
+import io.crosscut.protocol.message.DecisionProtocol.Rewind;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,14 @@ final class TokenRules {
               "the token belongs to timeline "
                   + timeline
                   + ", which these standbys never backed up; ask the standbys of that timeline"));
+    }
+    Optional<Rewind> rewind = history.findRewindBefore(timeline, token.findGreatestEpoch());
+    if (rewind.isPresent()) {
+      return Optional.of(
+          createResult(
+              State.LOST,
+              "the promotion to timeline %d returned production to cut %d, which precedes the token; that promotion has listed the dropped writes"
+                  .formatted(rewind.get().timeline(), rewind.get().epoch())));
     }
     if (!followsFinalCut()) {
       return findUnconfirmedResult();
@@ -172,6 +181,15 @@ final class TokenRules {
     if (result.state() != State.SAVED) {
       return result;
     }
+    if (verdicts.contains(Verdict.UNAUTHENTIC)) {
+      return createUnauthenticResult();
+    }
+    if (history.lacksPromotionAfter(token.timeline())) {
+      return createPendingResult(
+          "the answering standbys lack the record of the promotion to timeline "
+              + history.watermark().timeline()
+              + ", which may have dropped the token's writes");
+    }
     return result.flagged() ? createFlaggedResult() : findAcknowledgedLossResult().orElse(result);
   }
 
@@ -197,6 +215,19 @@ final class TokenRules {
                         + flag.historyBreak().source()
                         + "' has lost writes of that time; "
                         + REMEDY));
+  }
+
+  /**
+   * An edited proof can have replaced another import of the token's exporter. While the timeline
+   * runs, the key of a valid one can still reach the standbys.
+   */
+  private WaitResult createUnauthenticResult() {
+    String cause =
+        "the standbys cannot verify the MAC of a proof, so the token or one that its context has"
+            + " imported was edited, or they lack the service's key";
+    return history.hasEnded(token.timeline())
+        ? createResult(State.UNPROVEN, cause + "; " + REMEDY)
+        : createPendingResult(cause);
   }
 
   /** The token's writes can depend on a lost write that the token does not name. */
@@ -260,8 +291,7 @@ final class TokenRules {
         State.HISTORY_BREAK,
         "source '"
             + source
-            + "' has lost acknowledged writes, possibly some that the token covers; after"
-            + " 'crosscut reseed', "
+            + "' has lost acknowledged writes, possibly some that the token covers; "
             + REMEDY);
   }
 

@@ -27,8 +27,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Waits until causal tokens are in announced cuts. Thread-safe. One thread follows the catalog for
- * all callers, and only while there is one.
+ * Waits until causal or dependency tokens are in announced cuts. Thread-safe. One thread follows
+ * the catalog for all callers, and only while there is one.
  */
 public final class TokenWaiter implements Closeable {
   private record Wait(
@@ -77,6 +77,8 @@ public final class TokenWaiter implements Closeable {
   private final EvaluationQueue<Wait> evaluationQueue = new EvaluationQueue<>();
   private final Semaphore evaluationSignals = new Semaphore(0);
   private final Thread evaluationThread;
+  private final DependencyWaiter dependencyWaiter;
+  private final Thread dependencyThread;
 
   /** At least as new as the history for which any wait was queued. */
   private volatile @Nullable SavedHistory latestHistory;
@@ -88,6 +90,9 @@ public final class TokenWaiter implements Closeable {
   public TokenWaiter(CatalogClient catalog, UUID clusterId) {
     this.catalog = catalog;
     this.clusterId = clusterId;
+    dependencyWaiter = new DependencyWaiter(catalog, POLL_INTERVAL);
+    dependencyThread =
+        Thread.ofPlatform().name("dependency-waiter").daemon().start(dependencyWaiter::serveWaits);
     evaluationThread =
         Thread.ofPlatform().name("token-evaluator").daemon().start(this::serveEvaluations);
     thread = Thread.ofPlatform().name("token-waiter").daemon().start(this::serveWaits);
@@ -109,6 +114,9 @@ public final class TokenWaiter implements Closeable {
   /** Acts like {@link #awaitToken}, and returns as soon as any token is not pending. */
   public CompletableFuture<List<WaitResult>> awaitTokens(
       List<String> encodedTokens, Duration timeout) {
+    if (encodedTokens.stream().anyMatch(WaitResult::isDependencyToken)) {
+      return awaitDependencyTokens(encodedTokens, timeout);
+    }
     List<CausalToken> tokens = new ArrayList<>();
     List<WaitResult> refusals = new ArrayList<>();
     for (String encodedToken : encodedTokens) {
@@ -134,6 +142,24 @@ public final class TokenWaiter implements Closeable {
       queueEvaluations(List.of(wait));
     }
     return wait.result();
+  }
+
+  /** A backup takes tokens of one kind, so the others of a mixed request are left to the next. */
+  private CompletableFuture<List<WaitResult>> awaitDependencyTokens(
+      List<String> encodedTokens, Duration timeout) {
+    return dependencyWaiter
+        .awaitTokens(encodedTokens.stream().filter(WaitResult::isDependencyToken).toList(), timeout)
+        .thenApply(List::iterator)
+        .thenApply(
+            results ->
+                encodedTokens.stream()
+                    .map(
+                        token ->
+                            WaitResult.isDependencyToken(token)
+                                ? results.next()
+                                : new WaitResult(
+                                    State.PENDING, "the request also has a dependency token"))
+                    .toList());
   }
 
   /**
@@ -253,9 +279,11 @@ public final class TokenWaiter implements Closeable {
   public void close() {
     thread.interrupt();
     evaluationThread.interrupt();
+    dependencyThread.interrupt();
     try (catalog) {
       thread.join();
       evaluationThread.join();
+      dependencyThread.join();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

@@ -12,6 +12,8 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.Verdict;
 import io.crosscut.protocol.message.CutFlags;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.DecisionProtocol.Rewind;
 import io.crosscut.protocol.message.LostCuts;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
@@ -47,6 +49,32 @@ class TokenRulesTest {
   private Verdict unsavedEpochVerdict = Verdict.ABSENT;
 
   private String proofSource = "db";
+  private boolean hasPromotionRecord = true;
+  private List<Rewind> rewinds = List.of();
+
+  @Test
+  void writesOfAnUndoneRewindAreNotLost() {
+    addTimeline(1, List.of(1L), List.of());
+    addTimeline(2, List.of(12L), List.of());
+    saveCuts(2, 1, 10);
+    saveCuts(3, 12, 20);
+    rewinds = List.of(new Rewind(2, 5, 10), new Rewind(3, 8, 20));
+
+    assertThat(listStates(1, 5, 8, 9)).containsExactly(State.SAVED, State.SAVED, State.LOST);
+    assertThat(listStates(2, 1, 15)).containsOnly(State.LOST);
+  }
+
+  @Test
+  void watermarkOfARewindConfirmsNothingWithoutItsRecord() {
+    addTimeline(1, List.of(1L), List.of());
+    saveCuts(2, 1, 10);
+    rewinds = List.of(new Rewind(2, 5, 10));
+    hasPromotionRecord = false;
+    assertThat(listStates(1, 5, 8, 11)).containsExactly(State.PENDING, State.PENDING, State.LOST);
+
+    hasPromotionRecord = true;
+    assertThat(listStates(1, 5, 8, 11)).containsExactly(State.SAVED, State.LOST, State.LOST);
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -351,6 +379,19 @@ class TokenRulesTest {
             new Retention.Policy(0, 0, List.of(epoch), List.of(), null, 0));
   }
 
+  private Retention addPromotion(Retention earlier) {
+    Promotion promotion =
+        new Promotion(
+            watermark.timeline(), watermark, new UUID(0, 0), "test", false, false, null, rewinds);
+    return new Retention(
+        earlier.version(),
+        earlier.floorEpoch(),
+        earlier.heldEpochs(),
+        earlier.leasedEpochs(),
+        new Retention.Policy(
+            0, 0, earlier.getPolicy().acknowledgedEpochs(), List.of(), promotion, 0));
+  }
+
   private List<State> listStates(int timeline, long... epochs) {
     return LongStream.of(epochs).mapToObj(epoch -> evaluateToken(timeline, epoch).state()).toList();
   }
@@ -363,7 +404,7 @@ class TokenRulesTest {
         new SavedHistory(
             watermark,
             topology,
-            retention,
+            hasPromotionRecord && watermark.timeline() > 1 ? addPromotion(retention) : retention,
             lost,
             CutFlags.create(topology, retention).addAlerts(topology, retention, watermark, alerts));
     Verdict cutVerdict =

@@ -2,7 +2,7 @@ package io.crosscut.audit.drill;
 
 import java.util.Locale;
 
-/** The checks of a drill in the order in which they run, with what each is evidence of. */
+/** The checks of a drill with what each is evidence of. */
 enum Check {
   LOSS_WINDOW(
       "When the cut was chosen, losing the primary region would have lost at most this period of"
@@ -37,7 +37,19 @@ enum Check {
           + " causal tokens."),
   PROBE_WRITE(
       "Each stream of the copy commits a new write and returns it.",
-      "That a promotion succeeds. A drill fences nothing.");
+      "That a promotion succeeds. A drill fences nothing."),
+  LOAD(
+      "The servers of --destination accept every message, group offset and object of the cut.",
+      "That clients read the same data from them. The drill does not read it back."),
+  RECOVERY(
+      "The database server replays its log exactly up to the cut, scans every table, and commits a"
+          + " new write.",
+      "That the indexes are intact, that the cut equals production, which a drill never reads, or"
+          + " that applications passed their dependency tokens."),
+  EXTERNAL_RESTORE_TIME(
+      "This host got from the choice of the cut to the end of the preceding checks in this time.",
+      "The time of a failover, which includes the decision, starting the servers, moving the"
+          + " clients and, without the check `load`, loading the brokers and buckets.");
 
   private final String proves;
   private final String doesNotProve;
@@ -48,7 +60,8 @@ enum Check {
   }
 
   DrillReport.CheckResult createResult(DrillReport.Result result, String detail) {
+    Check namedCheck = this == EXTERNAL_RESTORE_TIME ? RESTORE_TIME : this;
     return new DrillReport.CheckResult(
-        name().toLowerCase(Locale.ROOT), result, detail, proves, doesNotProve);
+        namedCheck.name().toLowerCase(Locale.ROOT), result, detail, proves, doesNotProve);
   }
 }

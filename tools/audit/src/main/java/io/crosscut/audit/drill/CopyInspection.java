@@ -47,10 +47,7 @@ final class CopyInspection implements Closeable {
   /** Call this when the directory contains the cut of {@code sources}, before it is completed. */
   void openInspectors(List<SourceTopology> sources) throws IOException {
     for (Connector connector : sources.stream().map(Connectors::getBySource).distinct().toList()) {
-      if (!(connector instanceof DrillSupport support)) {
-        throw new IOException(
-            "the connector of [[" + connector.getTableName() + "]] does not support drills");
-      }
+      DrillSupport support = (DrillSupport) connector;
       List<SourceTopology> ownSources = Connectors.selectSources(connector, sources);
       CopyInspector inspector = resources.add(support.inspectCopy(directory, ownSources));
       inspectors.put(connector, inspector);

@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.ClusterStatus;
+import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.NodeSupervisor;
 import io.crosscut.audit.drill.DrillReport.CheckResult;
 import io.crosscut.audit.drill.DrillReport.Result;
 import io.crosscut.connector.audit.CopyInspector;
-import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
@@ -20,16 +20,17 @@ import io.crosscut.restore.directory.AppliedCut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One restore of a cut into scratch space, with the {@link Check}s on it. */
@@ -39,6 +40,9 @@ public final class Drill {
   private interface Step {
     String runStep() throws IOException, InterruptedException;
   }
+
+  private static final List<Check> SERVICE_CHECKS =
+      List.copyOf(EnumSet.range(Check.LOSS_WINDOW, Check.PROBE_WRITE));
 
   private final ClusterConfig production;
   private final DrillOptions options;
@@ -98,22 +102,34 @@ public final class Drill {
     RestorePlan plan =
         catalog.planRestore(requireNonNullElse(options.epoch(), status.savedEpoch()));
     long epoch = plan.epoch();
+    Optional<ExternalCopy> externalCopy =
+        ExternalCopy.fromSources(
+            plan.sources().stream().map(RestorePlan.SourcePlan::source).toList(),
+            writer.loadsServers());
+    writer.validatePlan(plan, scratch.getDirectory());
     Instant cutEndedAt = catalog.listCuts(epoch, epoch).getFirst().endedAt();
     int timeline = catalog.getTopology().listSourcesAt(epoch).getFirst().timeline();
+    List<AcknowledgedLoss> acknowledgedLosses =
+        AcknowledgedLoss.listLosses(catalog.readRestorableCuts().flags(), epoch);
     progressListener.accept("Restoring cut " + epoch + " into " + scratch.getDirectory());
 
     isRestoreProvisional = !plan.breaks().isEmpty();
     runCheck(Check.LOSS_WINDOW, () -> verifyAge(status));
-    try (CopyInspection inspection = new CopyInspection(scratch.getDirectory())) {
-      if (runCheck(Check.RESTORE, () -> restoreCopy(epoch, inspection))) {
-        verifyCopy(startNanos, inspection);
+    if (externalCopy.isPresent()) {
+      verifyExternalCopy(epoch, cutEndedAt, startNanos, externalCopy.get());
+    } else {
+      try (CopyInspection inspection = new CopyInspection(scratch.getDirectory())) {
+        if (runCheck(Check.RESTORE, () -> restoreCopy(epoch, cutEndedAt, inspection))) {
+          verifyCopy(startNanos, inspection);
+        }
       }
     }
     // Last, because a break can be reported while the drill runs.
-    List<HistoryBreak> breaks = catalog.readCaveats(epoch, plan.breaks()).breaks();
+    CutCaveats caveats = catalog.readCaveats(epoch, plan.breaks());
+    List<HistoryBreak> breaks = caveats.breaks();
     failRestoreOfRefusedCut(catalog, epoch, breaks);
     List<CheckResult> checks =
-        Stream.of(Check.values())
+        externalCopy.map(ExternalCopy::listChecks).orElse(SERVICE_CHECKS).stream()
             .map(
                 check ->
                     results.getOrDefault(
@@ -136,6 +152,9 @@ public final class Drill {
         writtenCut == null ? null : writtenCut.digest(),
         writtenCut == null ? null : writtenCut.byteCount(),
         breaks,
+        caveats.alerts(),
+        caveats.lastUntrackedEpoch(),
+        acknowledgedLosses,
         checks);
   }
 
@@ -169,23 +188,58 @@ public final class Drill {
         options.maxAge());
   }
 
-  private String restoreCopy(long epoch, CopyInspection inspection) throws IOException {
-    Path directory = scratch.getDirectory();
-    AppliedCut cut = writer.writeCut(epoch, directory);
+  private String restoreCopy(long epoch, Instant endedAt, CopyInspection inspection)
+      throws IOException {
+    String finding = writeCut(epoch, /* readsBack= */ false);
+    inspection.openInspectors(requireNonNull(writtenCut).sources());
+    writer.completeCopy(scratch.getDirectory(), endedAt, inspection::disableExpiry);
+    return finding;
+  }
+
+  private void verifyExternalCopy(long epoch, Instant endedAt, long startNanos, ExternalCopy copy)
+      throws IOException {
+    Step completion =
+        () -> {
+          writer.completeCopy(scratch.getDirectory(), endedAt, UnaryOperator.identity());
+          return copy.describeLoad();
+        };
+    Step restore =
+        () -> {
+          String finding =
+              writeCut(epoch, /* readsBack= */ true)
+                  + ", and read the cut's digest back from the disk";
+          copy.prepareRecoveries(scratch.getDirectory());
+          String loadFinding = writer.loadsServers() ? "" : completion.runStep();
+          return loadFinding.isEmpty() ? finding : finding + "; " + loadFinding;
+        };
+    if (runCheck(Check.RESTORE, restore)
+        && (!writer.loadsServers() || runCheck(Check.LOAD, completion))
+        && (!copy.listChecks().contains(Check.RECOVERY)
+            || runCheck(Check.RECOVERY, copy::verifyRecoveries))) {
+      checkRestoreTime(Check.EXTERNAL_RESTORE_TIME, startNanos);
+    }
+  }
+
+  private void checkRestoreTime(Check check, long startNanos) throws IOException {
+    Duration restoreTime = Duration.ofNanos(System.nanoTime() - startNanos);
+    restoreTimeS = restoreTime.toMillis() / 1e3;
+    runCheck(
+        check, () -> requireWithinLimit("the restore time", restoreTime, options.maxRestoreTime()));
+  }
+
+  private String writeCut(long epoch, boolean readsBack) throws IOException {
+    AppliedCut cut = writer.writeCut(epoch, scratch.getDirectory(), readsBack);
     writtenCut = cut;
     String expectedDigest = options.expectedDigest();
     if (expectedDigest != null && !expectedDigest.equalsIgnoreCase(cut.digest())) {
       throw new IOException(
           "the digest is " + cut.digest() + ", but " + expectedDigest + " was expected");
     }
-    List<SourceTopology> sources = cut.sources();
-    inspection.openInspectors(sources);
-    writer.completeCopy(directory, inspection::disableExpiry);
     return String.format(
         Locale.ROOT,
         "restored %,d bytes of %d sources%s",
         cut.byteCount(),
-        sources.size(),
+        cut.sources().size(),
         expectedDigest == null ? "" : ", with the expected digest");
   }
 
@@ -193,12 +247,8 @@ public final class Drill {
     ClusterConfig copy = ConfigFiles.read(NodeSupervisor.getConfigFile(scratch.getDirectory()));
     if (runCheck(Check.ISOLATION, () -> inspection.verifyIsolation(copy, production))
         && runCheck(Check.SERVICES, () -> startServices(inspection))) {
-      Duration restoreTime = Duration.ofNanos(System.nanoTime() - startNanos);
-      restoreTimeS = restoreTime.toMillis() / 1e3;
+      checkRestoreTime(Check.RESTORE_TIME, startNanos);
       String digest = requireNonNull(requireNonNull(writtenCut).digest());
-      runCheck(
-          Check.RESTORE_TIME,
-          () -> requireWithinLimit("the restore time", restoreTime, options.maxRestoreTime()));
       runCheck(
           Check.TRANSACTIONS, () -> inspection.collectFindings(CopyInspector::verifyTransactions));
       runCheck(Check.READ_BACK, () -> inspection.verifyDigest(digest));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.LossAlert;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -11,9 +12,10 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of a drill. docs/drills.md has the fields.
+ * The result of a drill. docs/reference/reports.md has the fields.
  *
  * @param newestEpoch the newest saved cut at the start, whose proven age is {@code lossWindowMs}
+ * @param lastUntrackedEpoch see {@link io.crosscut.admin.CutCaveats}
  */
 public record DrillReport(
     int formatVersion,
@@ -32,6 +34,9 @@ public record DrillReport(
     @Nullable String digest,
     @Nullable Long bytes,
     List<HistoryBreak> breaks,
+    List<LossAlert> alerts,
+    long lastUntrackedEpoch,
+    List<AcknowledgedLoss> acknowledgedLosses,
     List<CheckResult> checks) {
   static final int FORMAT_VERSION = 1;
 
@@ -64,6 +69,13 @@ public record DrillReport(
     appendItem(text, "Digest", requireNonNullElse(digest, "not computed"));
     appendItem(
         text,
+        "Untracked writes",
+        lastUntrackedEpoch == 0
+            ? "none"
+            : "the last are from cut %d; the backup could not check their dependencies"
+                .formatted(lastUntrackedEpoch));
+    appendItem(
+        text,
         "Loss window",
         lossWindowMs == null
             ? "not proven"
@@ -78,7 +90,9 @@ public record DrillReport(
         "Drill",
         "from " + startedAt + " to " + finishedAt + ", by operator '" + operator + "'");
     appendItem(text, "Software", version);
-    text.append("\n## Flagged breaks\n\n").append(breaks.isEmpty() ? "None.\n" : "");
+    text.append("\n## Losses in production\n\n")
+        .append(
+            breaks.isEmpty() && alerts.isEmpty() && acknowledgedLosses.isEmpty() ? "None.\n" : "");
     for (HistoryBreak loss : breaks) {
       appendItem(
           text,
@@ -88,6 +102,21 @@ public record DrillReport(
               + " ("
               + loss.detail()
               + "), so this cut may not be causally closed");
+    }
+    for (LossAlert alert : alerts) {
+      appendItem(
+          text,
+          alert.source(),
+          "may have lost acknowledged writes after cut %d (%s), which this cut may lack"
+              .formatted(alert.lastIntactEpoch(), alert.detail()));
+    }
+    for (AcknowledgedLoss loss : acknowledgedLosses) {
+      appendItem(
+          text,
+          loss.source(),
+          ("lost writes after cut %d (%s). An operator accepted that at cut %d, so this cut is not"
+                  + " flagged for it, but lacks those that were not repeated")
+              .formatted(loss.lastIntactEpoch(), loss.detail(), loss.acknowledgedEpoch()));
     }
     for (CheckResult check : checks) {
       text.append("\n## Check `")

@@ -10,6 +10,7 @@ import io.crosscut.connector.audit.Coverage.State;
 import io.crosscut.connector.audit.StrandedWrite;
 import io.crosscut.connector.audit.StrandedWrite.Effect;
 import io.crosscut.connector.audit.StrandedWriteReader;
+import io.crosscut.connector.audit.StrandedWriteReader.DroppedRecords;
 import io.crosscut.connector.audit.StrandedWriteSupport;
 import io.crosscut.connector.audit.WriteSource;
 import io.crosscut.connector.source.Marker;
@@ -94,7 +95,8 @@ public final class StrandedLister {
   /**
    * Writes the list and its summary into {@code outputDirectory}, which must be absent or empty.
    */
-  public StrandedReport writeListing(Path outputDirectory) throws IOException {
+  public StrandedReport writeListing(Path outputDirectory, DroppedRecords droppedRecords)
+      throws IOException {
     ListingDirectory listing = ListingDirectory.create(disk, outputDirectory);
     StrandedReport report;
     try (OutputStream output = listing.openWrites();
@@ -115,6 +117,10 @@ public final class StrandedLister {
             openInput(source, requireNonNull(readers.get(Connectors.getBySource(source))));
         input.reader.indexWrites(source, input.writes);
         inputs.add(input);
+      }
+      for (SourceTopology source : sources) {
+        requireNonNull(readers.get(Connectors.getBySource(source)))
+            .indexDroppedRecords(source, droppedRecords);
       }
       List<SourceSummary> summaries = new ArrayList<>();
       for (Input input : inputs) {

@@ -10,7 +10,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The content of {@code summary.json}. docs/stranded.md has the fields.
+ * The content of {@code summary.json}. docs/reference/reports.md has the fields.
  *
  * @param finalEpochConfirmed whether the standbys named the final cut, and not the operator
  * @param problems what is missing, apart from the problems of single sources

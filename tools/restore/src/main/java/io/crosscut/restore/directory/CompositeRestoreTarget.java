@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.connector.Connector;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.ClusterView;
+import io.crosscut.connector.restore.HostRestoreTarget;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.ServerConnector;
 import io.crosscut.connector.restore.SourceWriter;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Passes each source to the target of the connector that has its service. */
-final class CompositeRestoreTarget implements RestoreTarget {
+final class CompositeRestoreTarget implements HostRestoreTarget {
   private final Map<Connector, RestoreTarget> targets = new LinkedHashMap<>();
   private final StagingTarget staging;
   private final OwnerFile ownerFile;
@@ -79,6 +80,28 @@ final class CompositeRestoreTarget implements RestoreTarget {
         entry.getValue().completeRestore(config);
       }
     }
+  }
+
+  @Override
+  public byte[] readDecisions(SourceTopology source) throws IOException {
+    return getHostTarget(Connectors.getBySource(source)).readDecisions(source);
+  }
+
+  @Override
+  public void completeSources(ClusterView config, Activation activation) throws IOException {
+    for (Connector connector : targets.keySet()) {
+      if (config.listSources(connector.getConfigType()).stream()
+          .anyMatch(source -> activation.sourceNames().contains(source.name()))) {
+        getHostTarget(connector).completeSources(config, activation);
+      }
+    }
+  }
+
+  private HostRestoreTarget getHostTarget(Connector connector) throws IOException {
+    if (targets.get(connector) instanceof HostRestoreTarget target) {
+      return target;
+    }
+    throw new IOException("[[" + connector.getTableName() + "]] lacks PlacementSupport");
   }
 
   @Override

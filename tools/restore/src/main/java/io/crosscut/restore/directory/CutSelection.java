@@ -3,11 +3,10 @@ package io.crosscut.restore.directory;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.CutCatalog;
 import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.RestorableCuts;
 import io.crosscut.admin.SavedHistory;
-import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
@@ -29,7 +28,7 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
   private static final Duration WARNING_DISTANCE = Duration.ofSeconds(1);
 
   /** Returns the epoch of the cut, or throws a {@link UsageException} if it is not restorable. */
-  public long resolveEpoch(ClusterConfig config, CatalogClient catalog, RecoveryListener listener)
+  public long resolveEpoch(ClusterConfig config, CutCatalog catalog, RecoveryListener listener)
       throws IOException {
     RestorableCuts cuts = catalog.readRestorableCuts();
     long resolvedEpoch =
@@ -43,7 +42,7 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
                 current ->
                     selectEpochAt(
                         requireNonNull(time),
-                        current.getRestorableEpochs(),
+                        listCandidates(requireNonNull(time), current, config, catalog),
                         config,
                         catalog,
                         listener));
@@ -52,7 +51,7 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
       selectedEpoch =
           limitToAnnouncedCut(
               selectedEpoch,
-              catalog.readWatermark().findAnnouncedEpoch(),
+              catalog.findAnnouncedEpoch(),
               cuts.getRestorableEpochs(),
               listener::printWarning);
     }
@@ -64,14 +63,33 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
     return selectedEpoch;
   }
 
+  /** Omits the archive if {@code time} follows the standbys' floor, because it may be down. */
+  private static IntervalSet listCandidates(
+      Instant time, RestorableCuts cuts, ClusterConfig config, CutCatalog catalog)
+      throws IOException {
+    IntervalSet epochs = cuts.getRestorableEpochs();
+    IntervalSet recentEpochs =
+        epochs
+            .subtract(cuts.archivedEpochs())
+            .intersect(IntervalSet.ofRange(cuts.retention().floorEpoch(), epochs.getLast()));
+    return cuts.archivedEpochs().isEmpty()
+            || recentEpochs.isEmpty()
+            || catalog
+                .readCut(recentEpochs.findFirstPresent(0))
+                .endedAt()
+                .plus(config.getMaxClockError())
+                .isAfter(time)
+        ? epochs
+        : recentEpochs;
+  }
+
   /** Returns whether all saved cuts are of earlier timelines than that of {@code config}. */
-  private static boolean lacksConfiguredTimeline(ClusterConfig config, CatalogClient catalog)
+  private static boolean lacksConfiguredTimeline(ClusterConfig config, CutCatalog catalog)
       throws IOException {
     if (config.getTimeline() == 1) {
       return false;
     }
-    Reading reading = catalog.readWatermark();
-    SavedHistory history = SavedHistory.create(reading, catalog.getTopology(reading));
+    SavedHistory history = catalog.readHistory();
     return IntStream.rangeClosed(config.getTimeline(), history.watermark().timeline())
         .allMatch(timeline -> history.findNewestEpoch(timeline) == 0);
   }
@@ -100,12 +118,16 @@ public record CutSelection(@Nullable Long epoch, @Nullable Instant time) {
       Instant time,
       IntervalSet epochs,
       ClusterConfig config,
-      CatalogClient catalog,
+      CutCatalog catalog,
       RecoveryListener listener)
       throws IOException {
     long epoch =
         CutSelector.findCutAt(
-            catalog::listCuts, epochs, time, config.getMaxClockError(), config.getEpochInterval());
+            catalog::listCuts,
+            catalog.selectCutsToScan(epochs, time.minus(config.getMaxClockError())),
+            time,
+            config.getMaxClockError(),
+            config.getEpochInterval());
     Instant endedAt = catalog.readCut(epoch).endedAt();
     Duration distance =
         Duration.between(endedAt, time)

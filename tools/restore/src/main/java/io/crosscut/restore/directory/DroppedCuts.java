@@ -6,7 +6,7 @@ import io.crosscut.protocol.frame.IntervalSet;
 import java.util.List;
 
 /** Selects the lost cuts that {@code promote --accept-loss-after} removes from the backup. */
-final class DroppedCuts {
+public final class DroppedCuts {
   private DroppedCuts() {}
 
   /**
@@ -36,6 +36,11 @@ final class DroppedCuts {
           "the lost cuts " + heldEpochs + " are held; run 'crosscut cuts release --now' for each");
     }
     return droppedCuts;
+  }
+
+  /** If so, a warm copy can return to an earlier cut without deleting the last copy of a write. */
+  public static boolean isNewestCutIntact(RestorableCuts cuts) {
+    return cuts.getRestorableEpochs().contains(cuts.savedEpochs().getLast());
   }
 
   /** Returns the sentence that names the option, or "" if it cannot be used. */

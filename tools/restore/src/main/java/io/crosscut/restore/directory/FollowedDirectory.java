@@ -93,7 +93,8 @@ final class FollowedDirectory implements Closeable {
   /** Durably applies cut {@code epoch}, unless that would delete the last copy of later writes. */
   RestorePlan applyEarlierCut(CatalogClient catalog, DecisionClient decisions, long epoch)
       throws IOException {
-    if (getRestorer(catalog).hasDataAfter(catalog.planRestore(epoch))) {
+    if (!DroppedCuts.isNewestCutIntact(catalog.readRestorableCuts())
+        && getRestorer(catalog).hasDataAfter(catalog.planRestore(epoch))) {
       throw directory.createRefusal(
           "has writes after cut "
               + epoch

@@ -1,8 +1,10 @@
 package io.crosscut.restore.directory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.crosscut.admin.process.NodeSupervisor;
+import io.crosscut.platform.Address;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.platform.system.PortReservation;
@@ -16,12 +18,12 @@ import io.crosscut.protocol.topology.HistoryBreak;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -39,19 +41,53 @@ final class PromotedConfig {
       Pattern.compile("(?m)^\\h*\\[\\[\\h*agent\\h*]].*\\R");
 
   private final ClusterConfig production;
-  private final List<CoordinatorConfig> coordinators = new ArrayList<>();
+  private final Function<String, Address> coordinatorAddresses;
+  private final Function<String, @Nullable Address> httpAddresses;
+  private final boolean keepsLinkAddresses;
 
+  /** Puts all nodes on this host. */
   PromotedConfig(ClusterConfig production, PortReservation ports) throws IOException {
+    this(production, allocateAddresses(production, ports), _ -> null, false);
+  }
+
+  /**
+   * Takes the addresses from two functions of a node's name.
+   *
+   * @param keepsLinkAddresses whether the nodes run in the primary region
+   */
+  PromotedConfig(
+      ClusterConfig production,
+      Function<String, Address> coordinatorAddresses,
+      Function<String, @Nullable Address> httpAddresses,
+      boolean keepsLinkAddresses) {
     this.production = production;
+    this.coordinatorAddresses = coordinatorAddresses;
+    this.httpAddresses = httpAddresses;
+    this.keepsLinkAddresses = keepsLinkAddresses;
+  }
+
+  private static Function<String, Address> allocateAddresses(
+      ClusterConfig production, PortReservation ports) throws IOException {
+    Map<String, Address> addressesByName = new HashMap<>();
     for (CoordinatorConfig coordinator : production.coordinators()) {
-      coordinators.add(
-          new CoordinatorConfig(
-              coordinator.name(), ports.allocateAddress(), getDataDirectory(coordinator.name())));
+      addressesByName.put(coordinator.name(), ports.allocateAddress());
     }
+    return name -> requireNonNull(addressesByName.get(name));
   }
 
   /** Returns {@code services} with a backup. {@code breaks} flag the promoted cut. */
   ClusterConfig addBackupNodes(ClusterConfig services, List<HistoryBreak> breaks) {
+    List<CoordinatorConfig> coordinators =
+        production.coordinators().stream()
+            .map(CoordinatorConfig::name)
+            .map(
+                name ->
+                    new CoordinatorConfig(
+                        name,
+                        coordinatorAddresses.apply(name),
+                        getDataDirectory(name),
+                        httpAddresses.apply(name)))
+            .toList();
     List<StandbyConfig> standbys =
         production.standbys().stream()
             .map(
@@ -59,7 +95,7 @@ final class PromotedConfig {
                     new StandbyConfig(
                         standby.name(),
                         standby.address(),
-                        null,
+                        keepsLinkAddresses ? standby.linkAddress() : null,
                         standby.dataDirectory(),
                         standby.diskLimitBytes(),
                         standby.group(),
@@ -72,18 +108,19 @@ final class PromotedConfig {
             .map(source -> createAgent(source.name(), breaksBySource.get(source.name())))
             .toList();
     return new ClusterConfig(
-        services.clusterId(),
-        services.timeline(),
-        production.epochIntervalMs(),
-        production.maxClockErrorMs(),
-        production.retentionS(),
-        null,
-        coordinators,
-        standbys,
-        services.sources(),
-        agents,
-        null,
-        production.tls());
+            services.clusterId(),
+            services.timeline(),
+            production.epochIntervalMs(),
+            production.maxClockErrorMs(),
+            production.retentionS(),
+            null,
+            coordinators,
+            standbys,
+            services.sources(),
+            agents,
+            null,
+            production.tls())
+        .withHistoryOf(production);
   }
 
   /**
@@ -139,7 +176,7 @@ final class PromotedConfig {
         source,
         getDataDirectory(name),
         agent.map(AgentConfig::group).orElse(null),
-        null,
+        httpAddresses.apply(name),
         inheritedBreak,
         /* promotedEmpty= */ null);
   }

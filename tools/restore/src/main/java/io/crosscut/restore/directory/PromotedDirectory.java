@@ -1,5 +1,7 @@
 package io.crosscut.restore.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.decision.DecisionClient;
@@ -17,31 +19,59 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.topology.HistoryBreak;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The output of {@code promote}, locked against followers and other promotions until it is closed.
- */
-final class PromotedDirectory implements Closeable {
+/** The {@code --output} of {@code promote}: one directory that serves all sources. */
+public final class PromotedDirectory implements PromotionTarget {
   private final Path directory;
   private final ClusterConfig production;
-  private final FollowedDirectory copy;
+  private final int timeline;
+  private final boolean startsServices;
   private final PortReservation ports = new PortReservation();
+  private @Nullable FollowedDirectory copy;
 
-  /**
-   * Stops the follower, or throws a {@link UsageException} if the directory cannot start {@code
-   * timeline}.
-   */
-  PromotedDirectory(Path directory, ClusterConfig production, int timeline) throws IOException {
+  public PromotedDirectory(
+      Path directory, ClusterConfig production, int timeline, boolean startsServices) {
     this.directory = directory;
     this.production = production;
+    this.timeline = timeline;
+    this.startsServices = startsServices;
+  }
+
+  @Override
+  public List<String> describeActivation(RestorePlan plan, @Nullable Promotion committed)
+      throws IOException {
+    requireOwnTimeline();
+    try (RestoreDirectory output = new RestoreDirectory(directory, production.clusterId(), true)) {
+      if (committed != null && !committed.location().equals(describeLocation())) {
+        return List.of("Timeline %d belongs to %s.".formatted(timeline, committed.location()));
+      }
+      return List.of(
+          "%s %s, and %s %s."
+              .formatted(
+                  describeLocation(),
+                  output.hasState() ? "continues from its copy" : "restores the whole cut",
+                  startsServices ? "starts" : "configures",
+                  plan.sources().stream()
+                      .map(source -> source.source().name())
+                      .collect(Collectors.joining(", "))));
+    }
+  }
+
+  /** Stops the follower. */
+  @Override
+  public void acquireTarget() throws IOException {
+    requireOwnTimeline();
+    copy = FollowedDirectory.takeOver(directory, production);
+  }
+
+  private void requireOwnTimeline() {
     Path configFile = directory.resolve(ConfigFiles.FILE_NAME);
     if (Files.exists(configFile) && ConfigFiles.read(configFile).getTimeline() != timeline) {
       throw new UsageException(
@@ -51,17 +81,16 @@ final class PromotedDirectory implements Closeable {
               + timeline
               + "; choose an empty directory or the output of 'crosscut follow'");
     }
-    copy = FollowedDirectory.takeOver(directory, production);
   }
 
-  /**
-   * Throws a {@link UsageException} if the directory has other services than those of {@code
-   * committed}, the promotion to {@code timeline} if there is one.
-   */
-  void requireNoOtherServices(int timeline, @Nullable Promotion committed) throws IOException {
-    copy.requireNoOtherPromotion(
-        timeline, committed == null ? null : committed.finalWatermark().epoch());
-    if (isFinished() && !copy.hasFinalCut()) {
+  private FollowedDirectory getCopy() {
+    return requireNonNull(copy, "acquireTarget was not called");
+  }
+
+  @Override
+  public void requireNoOtherServices(@Nullable Promotion committed) throws IOException {
+    getCopy().requireNoOtherPromotion(timeline, committed == null ? null : committed.getEpoch());
+    if (isFinished() && !getCopy().hasFinalCut()) {
       throw new UsageException(
           "--output %s has a %s that no promotion has written; move that file out of it"
               .formatted(directory, ConfigFiles.FILE_NAME));
@@ -82,57 +111,61 @@ final class PromotedDirectory implements Closeable {
     }
   }
 
-  /** Returns the durable id by which the catalog identifies this directory. */
-  UUID getOrCreateOwnerId() throws IOException {
-    return new OwnerFile(new SystemDisk(), directory).getOrCreateId();
+  @Override
+  public Owner getOwner() throws IOException {
+    return new Owner(
+        new OwnerFile(new SystemDisk(), directory).getOrCreateId(), describeLocation(), null);
+  }
+
+  /** A snapshot of the disk has the same id, so only a finished directory may have moved. */
+  @Override
+  public boolean isOwnerOf(Promotion promotion) throws IOException {
+    Owner owner = getOwner();
+    return promotion.ownerId().equals(owner.id())
+        && (isFinished() || promotion.location().equals(owner.location()));
   }
 
   /** Returns whether the services are startable. */
-  boolean isFinished() {
+  private boolean isFinished() {
     return Files.exists(directory.resolve(ConfigFiles.FILE_NAME));
   }
 
-  String describeLocation() throws IOException {
+  private String describeLocation() throws IOException {
     return OutputPaths.describeLocation(directory);
   }
 
-  /**
-   * Does all of {@link #finishPromotion} that is reversible, for {@code intactEpoch} or else the
-   * newest saved cut, and returns that cut's epoch.
-   */
-  long preparePromotion(
-      CatalogClient catalog,
-      DecisionClient decisions,
-      int timeline,
-      boolean startsServices,
-      @Nullable Long intactEpoch)
+  @Override
+  public long preparePromotion(
+      CatalogClient catalog, DecisionClient decisions, @Nullable Long earlierEpoch)
       throws IOException {
     RestorePlan plan =
-        intactEpoch == null
-            ? copy.applyNewestCut(catalog, decisions)
-            : copy.applyEarlierCut(catalog, decisions, intactEpoch);
+        earlierEpoch == null
+            ? getCopy().applyNewestCut(catalog, decisions)
+            : getCopy().applyEarlierCut(catalog, decisions, earlierEpoch);
     ClusterConfig services =
-        copy.validateServices(plan, timeline, createConfigEditor(plan.breaks()));
+        getCopy().validateServices(plan, timeline, createConfigEditor(plan.breaks()));
     if (startsServices) {
       requireStartable(services);
     }
     return plan.epoch();
   }
 
-  /**
-   * Applies the final cut, which {@code breaks} flag, makes the services startable, and returns
-   * their configuration file.
-   */
-  Path finishPromotion(CatalogClient catalog, Promotion promotion, List<HistoryBreak> breaks)
-      throws IOException {
+  @Override
+  public String activateServices(
+      CatalogClient catalog,
+      DecisionClient decisions,
+      Promotion promotion,
+      List<HistoryBreak> breaks)
+      throws IOException, InterruptedException {
     Path configFile =
-        copy.finishPromotion(
-            catalog,
-            promotion.finalWatermark().epoch(),
-            promotion.timeline(),
-            createConfigEditor(breaks));
+        getCopy()
+            .finishPromotion(
+                catalog, promotion.getEpoch(), promotion.timeline(), createConfigEditor(breaks));
     PromotedConfig.addLateBreaks(configFile, breaks);
-    return configFile;
+    if (startsServices) {
+      startServices();
+    }
+    return configFile.toString();
   }
 
   private UnaryOperator<ClusterConfig> createConfigEditor(List<HistoryBreak> breaks)
@@ -142,7 +175,7 @@ final class PromotedDirectory implements Closeable {
   }
 
   /** Starts the services that do not run, and waits until all accept requests. */
-  void startServices() throws IOException, InterruptedException {
+  private void startServices() throws IOException, InterruptedException {
     try (Launcher launcher = new Launcher(Launcher.Lifetime.DETACHED)) {
       NodeSupervisor cluster = new NodeSupervisor(directory, launcher);
       List<LocalNode> nodes = cluster.listSourceNodes();
@@ -169,7 +202,9 @@ final class PromotedDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     try (ports) {
-      copy.close();
+      if (copy != null) {
+        copy.close();
+      }
     }
   }
 }

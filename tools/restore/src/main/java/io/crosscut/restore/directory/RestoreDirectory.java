@@ -2,12 +2,13 @@ package io.crosscut.restore.directory;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.CutCatalog;
 import io.crosscut.admin.DeltaClient;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.connector.Connector;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.SourceConfig;
+import io.crosscut.connector.restore.HostRestoreTarget;
 import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.ServerConnector;
 import io.crosscut.connector.source.SourceTopology;
@@ -20,6 +21,7 @@ import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.restore.DataSelection;
 import io.crosscut.restore.Restorer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -66,9 +68,13 @@ public final class RestoreDirectory implements Closeable {
 
   /**
    * Also takes the tables of {@code --destination}, for the sources of a {@link ServerConnector}.
+   * If they are null, those sources stay staged, and the restored configuration omits them.
    */
   public RestoreDirectory(
-      Path directory, UUID clusterId, boolean isWarmCopy, List<SourceConfig> destinationTables)
+      Path directory,
+      UUID clusterId,
+      boolean isWarmCopy,
+      @Nullable List<SourceConfig> destinationTables)
       throws IOException {
     destinations = new ServerDestinations(disk, directory, destinationTables);
     this.directory = directory;
@@ -168,8 +174,22 @@ public final class RestoreDirectory implements Closeable {
         production, plan.sources().stream().map(RestorePlan.SourcePlan::source).toList());
   }
 
-  public Restorer createRestorer(CatalogClient catalog, DeltaClient deltas) throws IOException {
-    return new Restorer(catalog::planRestore, deltas.getReader(), openTarget(), RETRY_TIMEOUT);
+  public Restorer createRestorer(CutCatalog catalog, DeltaClient deltas) throws IOException {
+    return createRestorer(catalog, deltas, DataSelection.ALL);
+  }
+
+  Restorer createRestorer(CutCatalog catalog, DeltaClient deltas, DataSelection selection)
+      throws IOException {
+    return new Restorer(
+        epoch -> selection.selectSources(catalog.planRestore(epoch)),
+        deltas.getReader(),
+        openTarget(),
+        RETRY_TIMEOUT,
+        selection);
+  }
+
+  String describeLocation() throws IOException {
+    return OutputPaths.describeLocation(directory);
   }
 
   Path getTemporaryFile() {
@@ -267,6 +287,31 @@ public final class RestoreDirectory implements Closeable {
     return configFile;
   }
 
+  /** See {@link HostRestoreTarget#readDecisions}. */
+  byte[] readDecisions(SourceTopology source) throws IOException {
+    return openTarget().readDecisions(source);
+  }
+
+  /**
+   * Acts like {@link #completeServices} in a directory that has only some sources of {@code
+   * config}.
+   */
+  void completeHostServices(ClusterConfig config, HostRestoreTarget.Activation activation)
+      throws IOException {
+    Path configFile = directory.resolve(ConfigFiles.FILE_NAME);
+    if (!disk.exists(configFile)) {
+      List<String> emptySourceNames;
+      try (CompositeRestoreTarget completedTarget = openTarget()) {
+        if (!hasWrittenAppliedCut) {
+          verifyAppliedCut(completedTarget);
+        }
+        emptySourceNames = startCompletion(config, completedTarget).emptySourceNames();
+        completedTarget.completeSources(config, activation);
+      }
+      ConfigFiles.write(disk, configFile, EmptySources.markAgents(config, emptySourceNames));
+    }
+  }
+
   /** Durably records the start of the completion, or returns the record of an earlier run. */
   private RestoreState.Completion startCompletion(ClusterConfig config, RestoreTarget openedTarget)
       throws IOException {
@@ -323,14 +368,21 @@ public final class RestoreDirectory implements Closeable {
     List<SourceConfig> sources = new ArrayList<>();
     for (SourceTopology source : cut.sources()) {
       Connector connector = Connectors.getBySource(source);
-      sources.add(
-          connector instanceof ServerConnector
-              ? destinations.getDestination(source)
-              : connector.createRestoredConfig(source, production, ports));
+      if (destinations.isLoaded(source)) {
+        sources.add(destinations.getDestination(source));
+      } else if (!(connector instanceof ServerConnector)) {
+        sources.add(connector.createRestoredConfig(source, production, ports));
+      }
     }
+    return createServicesConfig(cut.clusterId(), cut.timeline(), sources);
+  }
+
+  /** Returns a configuration with only {@code sources}. */
+  static ClusterConfig createServicesConfig(
+      UUID clusterId, int timeline, List<SourceConfig> sources) {
     return new ClusterConfig(
-        cut.clusterId(),
-        cut.timeline(),
+        clusterId,
+        timeline,
         null,
         null,
         null,

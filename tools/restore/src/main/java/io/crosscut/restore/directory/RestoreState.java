@@ -30,8 +30,12 @@ record RestoreState(
   static final String FILE_NAME = "restore.state";
   private static final FileFormat FORMAT = new FileFormat("XRST", 2, 1);
 
-  /** The options of {@code restore} that select a cut, and the cut that they selected. */
-  record Request(String selection, long epoch) {}
+  /**
+   * The options of {@code restore} that select a cut, and the cut that they selected.
+   *
+   * @param dataSelection the options that select a part of it; null for the whole cut
+   */
+  record Request(String selection, long epoch, @Nullable String dataSelection) {}
 
   /**
    * What was read from the sources before {@code completeRestore}, which may move their storage.

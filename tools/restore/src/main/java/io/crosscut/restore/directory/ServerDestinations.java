@@ -1,5 +1,7 @@
 package io.crosscut.restore.directory;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crosscut.connector.Connector;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.SourceConfig;
@@ -52,11 +54,19 @@ final class ServerDestinations {
   private final Disk disk;
   private final Path directory;
   private final List<SourceConfig> tables;
+  private final boolean loadsSources;
 
-  ServerDestinations(Disk disk, Path directory, List<SourceConfig> tables) {
+  /** With null as {@code tables}, every source stays staged. */
+  ServerDestinations(Disk disk, Path directory, @Nullable List<SourceConfig> tables) {
     this.disk = disk;
     this.directory = directory;
-    this.tables = tables;
+    this.tables = requireNonNullElse(tables, List.of());
+    loadsSources = tables != null;
+  }
+
+  /** Returns whether {@code source} is loaded into a server of {@code --destination}. */
+  boolean isLoaded(SourceTopology source) {
+    return loadsSources && Connectors.getBySource(source) instanceof ServerConnector;
   }
 
   /** Returns the table of {@code source}, which has a {@link ServerConnector}. */
@@ -123,10 +133,8 @@ final class ServerDestinations {
     return directory.resolve(source.name() + STATE_SUFFIX);
   }
 
-  private static List<SourceTopology> selectServerSources(List<SourceTopology> sources) {
-    return sources.stream()
-        .filter(source -> Connectors.getBySource(source) instanceof ServerConnector)
-        .toList();
+  private List<SourceTopology> selectServerSources(List<SourceTopology> sources) {
+    return sources.stream().filter(this::isLoaded).toList();
   }
 
   private static ServerConnector getConnector(SourceTopology source) {

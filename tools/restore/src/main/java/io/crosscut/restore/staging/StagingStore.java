@@ -1,18 +1,17 @@
 package io.crosscut.restore.staging;
 
+import io.crosscut.connector.restore.FileBlobWriter;
 import io.crosscut.connector.restore.SourceWriter;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationReader;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.platform.Disk;
-import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -73,24 +72,7 @@ public final class StagingStore implements SourceWriter, Closeable {
   @Override
   public BlobWriter createBlob(UUID blobId) throws IOException {
     disk.delete(getBlobFile(blobId));
-    DiskFile file = disk.openForWriting(getBlobFile(blobId));
-    return new BlobWriter() {
-      @Override
-      public void writeChunk(long offset, ByteBuffer chunk) throws IOException {
-        file.write(chunk, offset);
-      }
-
-      @Override
-      public void syncBlob() throws IOException {
-        file.sync();
-        disk.syncDirectory(blobDirectory);
-      }
-
-      @Override
-      public void close() throws IOException {
-        file.close();
-      }
-    };
+    return new FileBlobWriter(disk, blobDirectory, disk.openForWriting(getBlobFile(blobId)));
   }
 
   public InputStream openBlob(BlobReference blob) throws IOException {

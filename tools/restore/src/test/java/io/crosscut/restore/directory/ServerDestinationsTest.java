@@ -91,7 +91,7 @@ class ServerDestinationsTest {
     assertThatThrownBy(() -> completeRestore(TABLE + TABLE))
         .hasMessageContaining("line 5: file_server[1].name repeats");
     assertThatThrownBy(() -> completeRestore("retention_s = 1\n" + TABLE))
-        .hasMessageContaining("line 1: unknown key retention_s");
+        .hasMessageContainingAll("line 1: unknown key retention_s", "file_server");
     assertThat(directory.resolve("server")).doesNotExist();
   }
 

@@ -80,6 +80,7 @@ public final class AnnouncedCutsCheck {
     CheckedCounts checked = new CheckedCounts(cuts.size(), 0, 0);
     long[] oldestMissingNanos = new long[cuts.size() + 1];
     Arrays.fill(oldestMissingNanos, History.NEVER);
+    long[] oldestCoveredNanos = oldestMissingNanos.clone();
     for (CutContentCheck.Result content : contents) {
       violations.addAll(content.violations());
       checked =
@@ -88,10 +89,13 @@ public final class AnnouncedCutsCheck {
       Arrays.setAll(
           oldestMissingNanos,
           cut -> Math.min(oldestMissingNanos[cut], content.oldestMissingNanos().get(cut)));
+      Arrays.setAll(
+          oldestCoveredNanos,
+          cut -> Math.min(oldestCoveredNanos[cut], content.oldestCoveredNanos().get(cut)));
     }
-    checkAges(oldestMissingNanos, clockErrorNanos);
+    checkAges(oldestCoveredNanos, clockErrorNanos);
     NavigableMap<Long, Long> endNanosByEpoch =
-        estimateEpochEnds(announcements, oldestMissingNanos, oneWayDelayNanos);
+        estimateEpochEnds(announcements, oldestCoveredNanos, oneWayDelayNanos);
     checkExpiries(endNanosByEpoch);
     return new Result(
         violations,

@@ -110,6 +110,7 @@ public final class Checker {
                 index,
                 new long[] {cut.getEpoch()},
                 presence::getFirstCut,
+                presence::getFirstCut,
                 write -> presence.getState(write) == Presence.VISIBLE,
                 violations)
             .checkSteps();
@@ -154,9 +155,11 @@ public final class Checker {
         .filter(history::isAcknowledged)
         .forEach(
             write -> {
-              boolean isExpected =
-                  history.getPosition(write) <= positions[history.getPositionStream(write)];
-              if (isExpected ? presence.isAbsent(write) : presence.isPresent(write)) {
+              long marker = positions[history.getPositionStream(write)];
+              boolean isExpected = history.getMaxPosition(write) <= marker;
+              if (isExpected
+                  ? presence.isAbsent(write)
+                  : presence.isPresent(write) && history.getPosition(write) > marker) {
                 violations.addViolation(
                     ViolationType.CONTENT_DIFFERS_FROM_MARKERS,
                     () ->
@@ -165,7 +168,7 @@ public final class Checker {
                             + (isExpected ? " lacks " : " has ")
                             + history.formatWrite(write)
                             + ", but its marker is at "
-                            + positions[history.getPositionStream(write)]);
+                            + marker);
               }
             });
   }

@@ -21,6 +21,7 @@ final class ClosureCheck {
   private final HistoryIndex index;
   private final long[] epochs;
   private final IntUnaryOperator firstCuts;
+  private final IntUnaryOperator certainCuts;
   private final IntPredicate isVisible;
   private final Violations violations;
 
@@ -33,8 +34,9 @@ final class ClosureCheck {
   /**
    * Creates a check of the cuts {@code epochs}.
    *
-   * @param firstCuts maps a write to the index of the first cut with it, {@code epochs.length} or
-   *     {@link #UNKNOWN}
+   * @param firstCuts maps a write to the index of the first cut that can have it, {@code
+   *     epochs.length} or {@link #UNKNOWN}
+   * @param certainCuts the same, for the first cut that certainly has it
    * @param isVisible whether a write's payload was restored, so that its references can dangle
    */
   ClosureCheck(
@@ -42,12 +44,14 @@ final class ClosureCheck {
       HistoryIndex index,
       long[] epochs,
       IntUnaryOperator firstCuts,
+      IntUnaryOperator certainCuts,
       IntPredicate isVisible,
       Violations violations) {
     this.history = history;
     this.index = index;
     this.epochs = epochs;
     this.firstCuts = firstCuts;
+    this.certainCuts = certainCuts;
     this.isVisible = isVisible;
     this.violations = violations;
     lastPredecessors = new int[history.getStepCount()];
@@ -88,11 +92,11 @@ final class ClosureCheck {
     int earliestCut = epochs.length;
     int presentCount = 0;
     for (int write = firstWrite; write < endWrite; write++) {
-      int cut = firstCuts.applyAsInt(write);
-      if (cut > latestCut) {
-        latestCut = cut;
+      if (getFirstCut(write) > latestCut) {
+        latestCut = getFirstCut(write);
         lastWrite = write;
       }
+      int cut = certainCuts.applyAsInt(write);
       if (cut != UNKNOWN && cut < epochs.length) {
         presentCount++;
         earliestCut = Math.min(earliestCut, cut);

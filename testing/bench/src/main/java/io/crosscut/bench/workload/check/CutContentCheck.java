@@ -6,7 +6,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +25,14 @@ public final class CutContentCheck {
    * The findings in one history.
    *
    * @param oldestMissingNanos element i is the oldest acknowledgement that the first i cuts lack
+   * @param oldestCoveredNanos the same, of the writes that the reported age covers
    * @param writesByEpoch for each cut that adds a write of this history
    */
   public record Result(
       Violations violations,
       CheckedCounts checked,
       List<Long> oldestMissingNanos,
+      List<Long> oldestCoveredNanos,
       Map<Long, CutWrites> writesByEpoch) {}
 
   private final History history;
@@ -45,11 +50,19 @@ public final class CutContentCheck {
 
   Result checkCuts() {
     checkContainment();
-    index.getStreams().parallelStream().forEach(stream -> checkPositionOrder(stream.byPosition()));
-    int[] firstCuts = findFirstCuts();
+    index.getStreams().parallelStream().forEach(stream -> checkPositionOrder(stream));
+    int[] firstCuts = findFirstCuts(history::getMaxPosition);
+    int[] possibleCuts = history.isExternal() ? findFirstCuts(history::getPosition) : firstCuts;
     long[] epochs = cuts.stream().mapToLong(CutMarkers::epoch).toArray();
     CheckedCounts checked =
-        new ClosureCheck(history, index, epochs, write -> firstCuts[write], _ -> true, violations)
+        new ClosureCheck(
+                history,
+                index,
+                epochs,
+                write -> possibleCuts[write],
+                write -> firstCuts[write],
+                _ -> true,
+                violations)
             .checkSteps();
 
     @Nullable CutWrites[] writesByCut = new CutWrites[cuts.size() + 1];
@@ -62,22 +75,46 @@ public final class CutContentCheck {
         writesByCut[firstCuts[write]] = earlier == null ? added : earlier.merge(added);
       }
     }
-    long[] oldestMissingNanos = new long[cuts.size() + 1];
+
     Map<Long, CutWrites> writesByEpoch = new HashMap<>();
     for (int cut = 0; cut <= cuts.size(); cut++) {
       CutWrites writes = writesByCut[cut];
-      oldestMissingNanos[cut] = writes == null ? History.NEVER : writes.firstAcknowledgedNanos();
+
       if (writes != null && cut < cuts.size()) {
         writesByEpoch.put(epochs[cut], writes);
       }
     }
-    for (int cut = cuts.size() - 1; cut >= 0; cut--) {
-      oldestMissingNanos[cut] = Math.min(oldestMissingNanos[cut], oldestMissingNanos[cut + 1]);
-    }
 
     quorumOutages.forEach(outage -> checkQuorumOutage(outage, firstCuts));
     return new Result(
-        violations, checked, Arrays.stream(oldestMissingNanos).boxed().toList(), writesByEpoch);
+        violations,
+        checked,
+        findOldestMissing(firstCuts, _ -> true),
+        findOldestMissing(firstCuts, this::isCoveredByAge),
+        writesByEpoch);
+  }
+
+  private List<Long> findOldestMissing(int[] firstCuts, IntPredicate isCounted) {
+    long[] oldestNanos = new long[cuts.size() + 1];
+    Arrays.fill(oldestNanos, History.NEVER);
+    for (int write = 0; write < firstCuts.length; write++) {
+      int cut = firstCuts[write];
+      if (cut != ClosureCheck.UNKNOWN && isCounted.test(write)) {
+        oldestNanos[cut] = Math.min(oldestNanos[cut], history.getAcknowledgedNanos(write));
+      }
+    }
+    for (int cut = cuts.size() - 1; cut >= 0; cut--) {
+      oldestNanos[cut] = Math.min(oldestNanos[cut], oldestNanos[cut + 1]);
+    }
+    return Arrays.stream(oldestNanos).boxed().toList();
+  }
+
+  /**
+   * On unmodified servers, the age covers an object only from the acknowledgement of its journal
+   * entry, which no client sees.
+   */
+  private boolean isCoveredByAge(int write) {
+    return !history.isExternal() || !history.getOperation(write).isOnObjects();
   }
 
   private void checkContainment() {
@@ -128,6 +165,23 @@ public final class CutContentCheck {
                             + " while two standbys were down"));
   }
 
+  private void checkPositionOrder(HistoryIndex.StreamWrites stream) {
+    int[] byPosition = stream.byPosition();
+    if (history.isExternal()
+        && byPosition.length > 0
+        && history.getOperation(byPosition[0]).isOnObjects()) {
+      // A bucket orders only the versions of each key.
+      Arrays.stream(byPosition)
+          .boxed()
+          .collect(Collectors.groupingBy(history::getKeyHash))
+          .values()
+          .forEach(
+              versions -> checkPositionOrder(versions.stream().mapToInt(write -> write).toArray()));
+    } else {
+      checkPositionOrder(byPosition);
+    }
+  }
+
   /**
    * Compares the service's positions, which define the order within a stream, with the clients'
    * clock.
@@ -150,7 +204,7 @@ public final class CutContentCheck {
     }
   }
 
-  private int[] findFirstCuts() {
+  private int[] findFirstCuts(IntToLongFunction positionsByWrite) {
     List<long[]> markersByStream =
         history.getStreamNames().stream()
             .map(
@@ -175,7 +229,7 @@ public final class CutContentCheck {
             return ClosureCheck.UNKNOWN;
           }
           long[] markers = markersByStream.get(history.getPositionStream(write));
-          long position = history.getPosition(write);
+          long position = positionsByWrite.applyAsLong(write);
           return HistoryIndex.findFirstIndex(0, markers.length, cut -> markers[cut] >= position);
         });
     return firstCuts;

@@ -63,7 +63,13 @@ final class HistoryIndex {
     if (history.getOperation(write) == Operation.DB_TRANSFER) {
       return Long.MIN_VALUE;
     }
-    return history.isAcknowledged(write) ? history.getPosition(write) : Long.MAX_VALUE;
+    if (!history.isAcknowledged(write)) {
+      return Long.MAX_VALUE;
+    }
+    // The lower bound of an object's position can be that of an older version.
+    return history.getOperation(write).isOnObjects()
+        ? history.getMaxPosition(write)
+        : history.getPosition(write);
   }
 
   /**

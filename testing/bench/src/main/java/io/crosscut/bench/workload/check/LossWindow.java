@@ -47,6 +47,19 @@ public final class LossWindow {
     this.periods = List.copyOf(periods);
   }
 
+  /** Returns the window on the clock of {@link ServiceOutages#toAvailableNanos}. */
+  public LossWindow subtractOutages(ServiceOutages outages) {
+    return new LossWindow(
+        periods.stream()
+            .map(
+                period ->
+                    new Period(
+                        outages.toAvailableNanos(period.startNanos()),
+                        outages.toAvailableNanos(period.oldestMissingNanos()),
+                        outages.toAvailableNanos(period.endedNanos())))
+            .toList());
+  }
+
   public double getWindowMs(long nanos) {
     long oldestMissingNanos = periods.get(findPeriod(nanos)).oldestMissingNanos();
     return nanos > oldestMissingNanos ? (nanos - oldestMissingNanos) / NANOS_PER_MS : 0;

@@ -1,6 +1,7 @@
 package io.crosscut.bench.workload.check;
 
 import io.crosscut.bench.workload.history.Payloads;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * Sorts the records of one restored stream into batches for the histories that wrote them. A record
  * without a valid header goes to the first history, and one of an unknown run is only counted.
  */
-final class RecordBatcher {
+public final class RecordBatcher {
   private static final int BATCH_BYTES = 2048 * RestoredRecord.ENCODED_BYTES;
 
-  final Map<String, Long> committedOffsetsByGroup = new HashMap<>();
-  final List<String> skippedMessages = new ArrayList<>();
-  long startOffset;
-  long endOffset;
+  private final Map<String, Long> committedOffsetsByGroup = new HashMap<>();
+  private final List<String> skippedMessages = new ArrayList<>();
+  private long startOffset;
+  private long endOffset;
 
   private final String stream;
   private final List<Integer> runIds;
@@ -29,7 +30,7 @@ final class RecordBatcher {
   private long payloadBytes;
 
   /** {@code sink} receives each batch with the index of its history in {@code runIds}. */
-  RecordBatcher(String stream, List<Integer> runIds, ObjIntConsumer<RecordBatch> sink) {
+  public RecordBatcher(String stream, List<Integer> runIds, ObjIntConsumer<RecordBatch> sink) {
     this.stream = stream;
     this.runIds = runIds;
     this.sink = sink;
@@ -37,12 +38,12 @@ final class RecordBatcher {
   }
 
   /** {@code offset} is -1 unless the record is a message. */
-  void addRecord(String key, byte[] payload, long offset) {
+  public void addRecord(String key, byte[] payload, long offset) {
     addRecord(key, payload, Payloads.computeChecksum(payload), payload.length, offset);
   }
 
   /** Adds a record of {@code byteCount} bytes whose payload starts with {@code header}. */
-  void addRecord(String key, byte[] header, int checksum, long byteCount, long offset) {
+  public void addRecord(String key, byte[] header, int checksum, long byteCount, long offset) {
     recordCount++;
     payloadBytes += byteCount;
     Payloads.Identity identity = Payloads.readIdentity(header);
@@ -55,8 +56,31 @@ final class RecordBatcher {
     }
   }
 
+  /** Records the retained offsets of a partition. */
+  public void setOffsetRange(long start, long end) {
+    startOffset = start;
+    endOffset = end;
+  }
+
+  public void addCommittedOffset(String group, long offset) {
+    committedOffsetsByGroup.put(group, offset);
+  }
+
+  /**
+   * Checks that a consumer that restarted at {@code offset} has {@code received} every retained
+   * message from there on. Call {@link #setOffsetRange} first.
+   */
+  public void checkResumedConsumer(
+      String group, long offset, LongArrayList received, long retainedOffset) {
+    if (!RestoredCutReader.isComplete(received, offset, retainedOffset, endOffset)) {
+      skippedMessages.add(
+          "group %s resumes %s at offset %d and receives %d messages up to the end at %d"
+              .formatted(group, stream, offset, received.size(), endOffset));
+    }
+  }
+
   /** Sends each history its remaining records and the summary. */
-  void finishStream() {
+  public void finishStream() {
     for (int index = 0; index < buffers.size(); index++) {
       sendBatch(
           index,

@@ -36,7 +36,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -77,8 +76,9 @@ public final class RestoredCutReader {
             .distinct()
             .toList(),
         resumeConsumers,
-        List.of(history.getRunId()),
-        (batch, _) -> cut.addBatch(batch));
+        stream ->
+            new RecordBatcher(
+                stream, List.of(history.getRunId()), (batch, _) -> cut.addBatch(batch)));
     return cut;
   }
 
@@ -86,14 +86,13 @@ public final class RestoredCutReader {
    * Reads all records of the services in {@code directory} and changes nothing in them.
    *
    * @param resumeConsumers whether to also consume from each group's restored offsets
-   * @param sink receives each batch with the index in {@code runIds} of the history that wrote it
+   * @param batcherFactory returns the receiver of a stream's records
    */
   public static void readRecords(
       ServiceDirectory directory,
       List<ChainSpec.Consume> consumers,
       boolean resumeConsumers,
-      List<Integer> runIds,
-      ObjIntConsumer<RecordBatch> sink)
+      Function<String, RecordBatcher> batcherFactory)
       throws IOException, InterruptedException {
     List<Consumer<RestoredCutReader>> tasks = new ArrayList<>();
     IntStream.range(0, directory.getObjectStreams().size())
@@ -118,8 +117,7 @@ public final class RestoredCutReader {
           Future<?> _ =
               completions.submit(
                   () ->
-                      new RestoredCutReader(
-                              client, consumers, stream -> new RecordBatcher(stream, runIds, sink))
+                      new RestoredCutReader(client, consumers, batcherFactory)
                           .runTasks(remainingTasks),
                   true);
         }
@@ -199,22 +197,16 @@ public final class RestoredCutReader {
             partition,
             0,
             message -> content.addRecord(message.key(), message.value(), message.offset()));
-    content.endOffset = firstBatch.endOffset();
+    long endOffset = firstBatch.endOffset();
     // Read last, because retention may remove messages while they are being read.
-    content.startOffset =
-        client
-            .getQueue()
-            .consume(topic, partition, content.endOffset, 1, Duration.ZERO)
-            .join()
-            .startOffset();
+    content.setOffsetRange(readStartOffset(topic, partition, endOffset), endOffset);
     for (ChainSpec.Consume consumer : consumers) {
       if (consumer.topic().equals(topic)) {
         OptionalLong offset =
             client.getQueue().fetchOffset(topic, partition, consumer.group()).join();
-        offset.ifPresent(
-            committed -> content.committedOffsetsByGroup.put(consumer.group(), committed));
+        offset.ifPresent(committed -> content.addCommittedOffset(consumer.group(), committed));
         if (resumeConsumers) {
-          resumeConsumer(consumer, partition, offset.orElse(0), content);
+          resumeConsumer(consumer, partition, offset.orElse(0), endOffset, content);
         }
       }
     }
@@ -226,32 +218,28 @@ public final class RestoredCutReader {
    * there on.
    */
   private void resumeConsumer(
-      ChainSpec.Consume consumer, int partition, long offset, RecordBatcher content) {
+      ChainSpec.Consume consumer,
+      int partition,
+      long offset,
+      long endOffset,
+      RecordBatcher content) {
     LongArrayList received = new LongArrayList();
-    if (offset <= content.endOffset) {
+    if (offset <= endOffset) {
       readMessages(consumer.topic(), partition, offset, message -> received.add(message.offset()));
     }
-    long retainedOffset =
-        client
-            .getQueue()
-            .consume(consumer.topic(), partition, content.endOffset, 1, Duration.ZERO)
-            .join()
-            .startOffset();
-    if (!isComplete(received, offset, retainedOffset, content.endOffset)) {
-      content.skippedMessages.add(
-          "group "
-              + consumer.group()
-              + " resumes partition "
-              + partition
-              + " of "
-              + consumer.topic()
-              + " at offset "
-              + offset
-              + " and receives "
-              + received.size()
-              + " messages up to the end at "
-              + content.endOffset);
-    }
+    content.checkResumedConsumer(
+        consumer.group(),
+        offset,
+        received,
+        readStartOffset(consumer.topic(), partition, endOffset));
+  }
+
+  private long readStartOffset(String topic, int partition, long endOffset) {
+    return client
+        .getQueue()
+        .consume(topic, partition, endOffset, 1, Duration.ZERO)
+        .join()
+        .startOffset();
   }
 
   /**

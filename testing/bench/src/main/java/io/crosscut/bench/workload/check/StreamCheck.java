@@ -55,7 +55,7 @@ final class StreamCheck {
       classifyKeys();
     }
     for (int write : writes.byPosition()) {
-      if (presence.isAbsent(write) && history.getPosition(write) <= reachedPosition) {
+      if (presence.isAbsent(write) && history.getMaxPosition(write) <= reachedPosition) {
         violations.addViolation(
             presence.getState(write) == Presence.ABSENT
                 ? ViolationType.HOLE
@@ -240,10 +240,13 @@ final class StreamCheck {
       }
     }
     boolean isChanged = false;
-    boolean isPastEnd = false;
+    long unreachedPosition = Long.MAX_VALUE;
     for (int write : writes.byPosition()) {
-      boolean isReached = history.getPosition(write) <= reachedPosition;
-      isPastEnd |= !isReached && presence.isAbsent(write);
+      boolean isReached = history.getMaxPosition(write) <= reachedPosition;
+      if (!isReached && presence.isAbsent(write)) {
+        unreachedPosition = Math.min(unreachedPosition, history.getMaxPosition(write));
+      }
+      boolean isPastEnd = history.getPosition(write) >= unreachedPosition;
       if (presence.getState(write) == Presence.UNKNOWN && (isReached || isPastEnd)) {
         presence.setState(write, isReached ? Presence.IMPLIED : Presence.ABSENT);
         isChanged = true;

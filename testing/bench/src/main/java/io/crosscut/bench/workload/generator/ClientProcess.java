@@ -1,7 +1,7 @@
 package io.crosscut.bench.workload.generator;
 
+import io.crosscut.bench.workload.client.ServiceClient;
 import io.crosscut.standinclient.ServiceDirectory;
-import io.crosscut.standinclient.StandinClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,7 @@ public final class ClientProcess {
 
   private record Route(Direction direction, String stream) {}
 
-  private final Supplier<StandinClient> libraryFactory;
+  private final Supplier<ServiceClient> libraryFactory;
   private final List<Route> blockedRoutes = new ArrayList<>();
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private volatile Incarnation incarnation;
@@ -31,7 +31,7 @@ public final class ClientProcess {
 
   /** The process from a start to the next kill, with its own connections and causal token. */
   final class Incarnation {
-    final StandinClient library = libraryFactory.get();
+    final ServiceClient library = libraryFactory.get();
     private final CompletableFuture<Void> exit = new CompletableFuture<>();
 
     ClientProcess getProcess() {
@@ -52,7 +52,7 @@ public final class ClientProcess {
 
     /** Makes this client's later writes follow everything that {@code sender} has seen. */
     void importToken(Incarnation sender) {
-      library.getCausalContext().importToken(sender.library.getCausalContext().exportToken());
+      library.importToken(sender.library.exportToken());
     }
 
     /** Runs {@code task}, on any thread, once no fault blocks that traffic or this is killed. */
@@ -75,7 +75,7 @@ public final class ClientProcess {
     }
   }
 
-  ClientProcess(Supplier<StandinClient> libraryFactory) {
+  ClientProcess(Supplier<ServiceClient> libraryFactory) {
     this.libraryFactory = libraryFactory;
     incarnation = new Incarnation();
   }

@@ -1,13 +1,15 @@
 package io.crosscut.bench.workload.generator;
 
+import io.crosscut.bench.workload.ChainSpec;
 import io.crosscut.bench.workload.Operation;
+import io.crosscut.bench.workload.client.ServiceClient;
+import io.crosscut.bench.workload.client.ServiceDriver;
 import io.crosscut.bench.workload.generator.ClientProcess.Incarnation;
 import io.crosscut.platform.UsageException;
 import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.StandinClient;
 import java.io.Closeable;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,8 +28,7 @@ import java.util.stream.Stream;
 
 /** The client-library instances of a run, and the numbering of the streams that they reach. */
 final class Clients implements Closeable {
-  /** A request that timed out could not be retried with the same identity, so none may time out. */
-  private static final Duration OUTAGE_TIMEOUT = Duration.ofDays(365);
+  private final ServiceDriver driver;
 
   private final List<ClientProcess> processes;
   private final List<String> streamNames = new CopyOnWriteArrayList<>();
@@ -40,11 +41,12 @@ final class Clients implements Closeable {
 
   private volatile ServiceDirectory currentDirectory;
 
-  Clients(ServiceDirectory directory, int clientCount) {
+  Clients(ServiceDriver driver, int clientCount) {
+    this.driver = driver;
+    ServiceDirectory directory = driver.getDirectory();
     currentDirectory = directory;
     processes =
-        Stream.generate(
-                () -> new ClientProcess(() -> new StandinClient(currentDirectory, OUTAGE_TIMEOUT)))
+        Stream.generate(() -> new ClientProcess(() -> driver.createClient(currentDirectory)))
             .limit(clientCount)
             .toList();
     router = new StandinClient(directory);
@@ -87,7 +89,7 @@ final class Clients implements Closeable {
    * Starts to use the partitions that {@code directory} adds, after passing each to {@code
    * onNewStream}.
    */
-  void addPartitions(ServiceDirectory directory, Consumer<String> onNewStream) {
+  synchronized void addPartitions(ServiceDirectory directory, Consumer<String> onNewStream) {
     currentDirectory = directory;
     processes.forEach(process -> process.updateDirectory(directory));
     topics.forEach(
@@ -95,6 +97,25 @@ final class Clients implements Closeable {
             directory.getTopicStreams(topic).stream()
                 .skip(group.getStreamCount())
                 .forEach(onNewStream.andThen(stream -> addStream(group, stream))));
+  }
+
+  /**
+   * Returns the index of the stream that stores the offsets of {@code group} in {@code partition},
+   * after passing it to {@code onNewStream} if it is new.
+   */
+  synchronized int registerCommitStream(
+      StreamGroup.Member partition, String group, Consumer<String> onNewStream) {
+    String stream = driver.getCommitStream(partition.name(), group);
+    if (!streamNames.contains(stream)) {
+      onNewStream.accept(stream);
+      streamNames.add(stream);
+    }
+    return streamNames.indexOf(stream);
+  }
+
+  /** Returns a client that is none of the workload's, and that the caller closes. */
+  ServiceClient createProbe(ServiceDirectory directory) {
+    return driver.createClient(directory);
   }
 
   List<String> getStreamNames() {
@@ -119,10 +140,11 @@ final class Clients implements Closeable {
   }
 
   /** Sends a read from every client to each server, which opens the connections. */
-  CompletableFuture<Void> probeServers(ServiceDirectory directory) {
+  CompletableFuture<Void> probeServers() {
+    ServiceDirectory directory = currentDirectory;
     List<CompletableFuture<?>> replies = new ArrayList<>();
     for (ClientProcess process : processes) {
-      StandinClient client = process.getIncarnation().library;
+      ServiceClient client = process.getIncarnation().library;
       Set<InetSocketAddress> probedServers = new HashSet<>();
       BiConsumer<StreamGroup, IntFunction<CompletableFuture<?>>> probeGroup =
           (group, read) ->
@@ -131,13 +153,14 @@ final class Clients implements Closeable {
                       index ->
                           probedServers.add(directory.getAddress(group.getStream(index).name())))
                   .forEach(index -> replies.add(read.apply(index)));
-      probeGroup.accept(shards, shard -> client.getDatabase().get(shard, "probe"));
-      probeGroup.accept(
-          objectPartitions, partition -> client.getObjectStore().list(partition, "", 1));
+      probeGroup.accept(shards, shard -> client.getRow(shard, "probe"));
+      probeGroup.accept(objectPartitions, partition -> client.getObject(partition, "probe"));
       topics.forEach(
           (topic, group) ->
               probeGroup.accept(
-                  group, partition -> client.getQueue().fetchOffset(topic, partition, "probe")));
+                  group,
+                  partition ->
+                      client.fetchOffset(new ChainSpec.Consume(topic, "probe"), partition)));
     }
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
   }
@@ -145,6 +168,7 @@ final class Clients implements Closeable {
   @Override
   public void close() {
     processes.forEach(ClientProcess::close);
+    driver.close();
   }
 
   private ClientProcess getProcess(long index) {

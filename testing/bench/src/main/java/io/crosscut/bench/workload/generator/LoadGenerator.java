@@ -7,9 +7,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.crosscut.bench.workload.ChainSpec;
 import io.crosscut.bench.workload.Operation;
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.bench.workload.client.ServiceClient;
+import io.crosscut.bench.workload.client.ServiceDriver;
+import io.crosscut.bench.workload.client.StandinDriver;
 import io.crosscut.bench.workload.history.History;
 import io.crosscut.standinclient.ServiceDirectory;
-import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.wire.Limits;
 import java.io.Closeable;
 import java.io.IOException;
@@ -45,7 +47,6 @@ public final class LoadGenerator implements Closeable {
   private static final int WORKER_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
 
-  private final ServiceDirectory directory;
   private final @Nullable History history;
   private final LoadContext context;
   private final List<LoadWorker> workers;
@@ -62,10 +63,10 @@ public final class LoadGenerator implements Closeable {
   private LoadGenerator(
       Workload workload,
       LoadShare share,
-      ServiceDirectory directory,
+      ServiceDriver driver,
       int runId,
       @Nullable History history) {
-    this.directory = directory;
+
     this.history = history;
     random = new SplittableRandom(workload.getSeed());
     int clientCount = share.countElements(workload.getTopology().getClientProcesses());
@@ -73,7 +74,7 @@ public final class LoadGenerator implements Closeable {
         new LoadContext(
             workload,
             share,
-            new Clients(directory, clientCount),
+            new Clients(driver, clientCount),
             new Recorder(runId, history),
             random.split());
     long maxRequestBytes =
@@ -119,18 +120,20 @@ public final class LoadGenerator implements Closeable {
    * directory} lacks a service or topic that the workload uses.
    */
   public static LoadGenerator createWithHistory(Workload workload, ServiceDirectory directory) {
-    return createWithHistory(workload, LoadShare.WHOLE, directory);
+    return createWithHistory(workload, LoadShare.WHOLE, new StandinDriver(directory));
   }
 
+  /** The generator closes {@code driver}. */
   public static LoadGenerator createWithHistory(
-      Workload workload, LoadShare share, ServiceDirectory directory) {
+      Workload workload, LoadShare share, ServiceDriver driver) {
     int runId = createRunId();
-    return new LoadGenerator(workload, share, directory, runId, new History(runId));
+    return new LoadGenerator(
+        workload, share, driver, runId, new History(runId, driver.isExternal()));
   }
 
   /** Like {@link #createWithHistory}, but the generator's memory does not grow with the run. */
-  public static LoadGenerator createWithoutHistory(Workload workload, ServiceDirectory directory) {
-    return new LoadGenerator(workload, LoadShare.WHOLE, directory, createRunId(), null);
+  public static LoadGenerator createWithoutHistory(Workload workload, ServiceDriver driver) {
+    return new LoadGenerator(workload, LoadShare.WHOLE, driver, createRunId(), null);
   }
 
   /**
@@ -145,7 +148,7 @@ public final class LoadGenerator implements Closeable {
     try {
       CompletableFuture.allOf(
               Stream.concat(
-                      Stream.of(context.clients.probeServers(directory)),
+                      Stream.of(context.clients.probeServers()),
                       consumers.stream().map(PartitionConsumer::fetchStartOffset))
                   .toArray(CompletableFuture<?>[]::new))
           .get(CONNECT_TIMEOUT.toMillis(), MILLISECONDS);
@@ -153,7 +156,7 @@ public final class LoadGenerator implements Closeable {
       throw new IOException(
           "a service did not answer within "
               + CONNECT_TIMEOUT.toSeconds()
-              + " s; check that every stand-in is running",
+              + " s; check that every server is running",
           e);
     } catch (ExecutionException e) {
       throw new IOException(
@@ -253,15 +256,14 @@ public final class LoadGenerator implements Closeable {
    */
   public void addPartitions(ServiceDirectory extended, Duration timeout)
       throws IOException, InterruptedException {
-    try (StandinClient probe = new StandinClient(extended)) {
+    try (ServiceClient probe = context.clients.createProbe(extended)) {
       for (String topic : extended.getTopics()) {
         for (int partition =
                 context.clients.getStreams(Operation.QUEUE_PUBLISH, topic).getStreamCount();
             partition < extended.getTopicStreams(topic).size();
             partition++) {
           probe
-              .getQueue()
-              .fetchOffset(topic, partition, "probe")
+              .fetchOffset(new ChainSpec.Consume(topic, "probe"), partition)
               .get(timeout.toMillis(), MILLISECONDS);
         }
       }

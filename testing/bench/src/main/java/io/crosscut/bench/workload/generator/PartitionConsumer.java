@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.bench.workload.ChainSpec;
 import io.crosscut.bench.workload.Operation;
+import io.crosscut.bench.workload.client.Acknowledgement;
 import io.crosscut.bench.workload.generator.ClientProcess.Incarnation;
 import io.crosscut.bench.workload.history.History;
 import io.crosscut.bench.workload.history.Payloads;
-import io.crosscut.standinclient.QueueClient;
 import io.crosscut.standinclient.QueueMessage;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * worker's thread uses it.
  */
 final class PartitionConsumer {
-  private static final int MAX_BATCH_MESSAGES = 1000;
+
   private static final int MAX_UNFINISHED_MESSAGES = 50_000;
   private static final int MAX_UNCOMMITTED_DEPENDENCIES = 1024;
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
@@ -42,6 +42,7 @@ final class PartitionConsumer {
   private final ChainSpec.Consume source;
   private final int partition;
   private final int stream;
+  private final int commitStream;
   private final Incarnation client;
   private final int label;
   private final long seed;
@@ -100,12 +101,14 @@ final class PartitionConsumer {
     this.seed = seed;
     context = worker.context;
     source = requireNonNull(chain.spec().consume());
-    stream =
+    StreamGroup.Member member =
         context
             .clients
             .getStreams(Operation.QUEUE_COMMIT_OFFSET, source.topic())
-            .getStream(partition)
-            .index();
+            .getStream(partition);
+    stream = member.index();
+    commitStream =
+        context.clients.registerCommitStream(member, source.group(), context.recorder::addStream);
     client = context.clients.selectClient((long) chain.index() + partition);
     label =
         context.recorder.addLabel(
@@ -114,8 +117,9 @@ final class PartitionConsumer {
 
   /** Continues from the offset that an earlier run committed, if any. */
   CompletableFuture<Void> fetchStartOffset() {
-    return getQueue()
-        .fetchOffset(source.topic(), partition, source.group())
+    return client
+        .library
+        .fetchOffset(source, partition)
         .thenAccept(offset -> setStartOffset(offset.orElse(0)));
   }
 
@@ -124,7 +128,7 @@ final class PartitionConsumer {
     finishedOffset = offset;
     committedOffset = offset;
     context.recorder.addConsumerStart(
-        new History.ConsumerStart(source.topic(), source.group(), partition, stream, offset));
+        new History.ConsumerStart(source.topic(), source.group(), partition, commitStream, offset));
   }
 
   void start() {
@@ -139,7 +143,7 @@ final class PartitionConsumer {
     worker.sendWithRetries(
         successor.createChannel(() -> worker.executeTask(successor::startSuccessor)),
         0,
-        () -> successor.getQueue().fetchOffset(source.topic(), partition, source.group()),
+        () -> successor.client.library.fetchOffset(source, partition),
         offset -> {
           successor.fetchOffset = offset.orElse(0);
           successor.start();
@@ -148,10 +152,6 @@ final class PartitionConsumer {
 
   private LoadWorker.Channel createChannel(Runnable onKilled) {
     return new LoadWorker.Channel(client, context.clients.getStreamNames().get(stream), onKilled);
-  }
-
-  private QueueClient getQueue() {
-    return client.library.getQueue();
   }
 
   private void pollMessages() {
@@ -167,14 +167,12 @@ final class PartitionConsumer {
     worker.sendWithRetries(
         createChannel(() -> {}),
         0,
-        () ->
-            getQueue()
-                .consume(source.topic(), partition, fetchOffset, MAX_BATCH_MESSAGES, POLL_TIMEOUT),
-        batch -> {
+        () -> client.library.pollMessages(source, partition, fetchOffset, POLL_TIMEOUT),
+        messages -> {
           long nanos = System.nanoTime();
           worker.executeTask(
               () -> {
-                batch.messages().forEach(message -> deliverMessage(message, nanos));
+                messages.forEach(message -> deliverMessage(message, nanos));
                 worker.scheduleTask(this::pollMessages, nextPollNanos - System.nanoTime());
               });
         });
@@ -254,7 +252,7 @@ final class PartitionConsumer {
     isCommitting = true;
     committedOffset = offset;
     Recorder.RecordedStep step = recordStep(1);
-    context.recorder.describeWrite(step.firstWrite(), stream, source.group(), 0, offset);
+    context.recorder.describeWrite(step.firstWrite(), commitStream, source.group(), 0, offset);
     worker.sendWithRetries(
         createChannel(
             () ->
@@ -265,13 +263,15 @@ final class PartitionConsumer {
                       sendCommit();
                     })),
         0,
-        () -> getQueue().commitOffset(source.topic(), partition, source.group(), offset),
+        () -> client.library.commitOffset(source, partition, offset),
         reply -> {
           long nanos = System.nanoTime();
           worker.updateRecords(
               statistics -> {
                 context.recorder.acknowledgeWrite(
-                    step.firstWrite(), reply.position(), offset, nanos);
+                    step.firstWrite(),
+                    new Acknowledgement(reply.position(), reply.maxPosition(), offset),
+                    nanos);
                 statistics.addAcknowledged(
                     Operation.QUEUE_COMMIT_OFFSET,
                     stream,

@@ -1,9 +1,9 @@
 package io.crosscut.bench.workload.generator;
 
+import io.crosscut.bench.workload.client.ServiceClient;
 import io.crosscut.bench.workload.generator.StepResult.KeyedRecord;
 import io.crosscut.bench.workload.history.PayloadDigest;
 import io.crosscut.bench.workload.history.Payloads;
-import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.wire.Limits;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -54,24 +54,21 @@ final class ReadStep {
   }
 
   private CompletableFuture<Optional<Value>> readValue(int partition, String key) {
-    StandinClient client = request.getClient();
+    ServiceClient client = request.getClient();
     boolean isObject = request.plan().getOperation().isOnObjects();
     if (isObject
         && worker.context.workload.data().values().stream()
             .anyMatch(data -> data.getMaxBytes() > Limits.MAX_VALUE_BYTES)) {
       PayloadDigest digest = new PayloadDigest();
       return client
-          .getObjectStore()
-          .download(partition, key, digest)
+          .downloadObject(partition, key, digest)
           .thenApply(
               size ->
                   size.isEmpty()
                       ? Optional.empty()
                       : Optional.of(new Value(digest.getHeader(), digest.getChecksum())));
     }
-    return (isObject
-            ? client.getObjectStore().get(partition, key)
-            : client.getDatabase().get(partition, key))
+    return (isObject ? client.getObject(partition, key) : client.getRow(partition, key))
         .thenApply(
             found -> found.map(payload -> new Value(payload, Payloads.computeChecksum(payload))));
   }

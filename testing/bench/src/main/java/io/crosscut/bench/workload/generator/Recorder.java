@@ -1,6 +1,7 @@
 package io.crosscut.bench.workload.generator;
 
 import io.crosscut.bench.workload.Operation;
+import io.crosscut.bench.workload.client.Acknowledgement;
 import io.crosscut.bench.workload.history.Dependency;
 import io.crosscut.bench.workload.history.History;
 import io.crosscut.bench.workload.history.Payloads;
@@ -67,11 +68,12 @@ final class Recorder {
     }
   }
 
-  /** Records an acknowledgement; {@code offset} is as in {@link History#setOffset}. */
-  void acknowledgeWrite(long write, long position, long offset, long nanos) {
+  /** Records an acknowledgement; its offset is as in {@link History#setOffset}. */
+  void acknowledgeWrite(long write, Acknowledgement reply, long nanos) {
     if (history != null) {
-      history.setOffset((int) write, offset);
-      history.acknowledgeWrite((int) write, position, nanos);
+      history.setOffset((int) write, reply.offset());
+      history.acknowledgeWrite((int) write, reply.position(), nanos);
+      history.setPositions((int) write, reply.position(), reply.maxPosition());
     }
   }
 

@@ -1,6 +1,6 @@
 package io.crosscut.bench.workload.generator;
 
-import io.crosscut.standinclient.StandinClient;
+import io.crosscut.bench.workload.client.ServiceClient;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -22,7 +22,7 @@ record StepRequest(
     List<StepResult> referencedSteps,
     SplittableRandom random,
     Consumer<StepResult> onFinished) {
-  StandinClient getClient() {
+  ServiceClient getClient() {
     return input.client().library;
   }
 

@@ -3,13 +3,14 @@ package io.crosscut.bench.workload.generator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.bench.workload.Operation;
+import io.crosscut.bench.workload.client.Acknowledgement;
+import io.crosscut.bench.workload.client.ServiceClient;
 import io.crosscut.bench.workload.generator.ClientProcess.Direction;
 import io.crosscut.bench.workload.generator.StepResult.KeyedRecord;
 import io.crosscut.bench.workload.history.Dependency;
 import io.crosscut.bench.workload.history.Payloads;
 import io.crosscut.standinclient.ContentSource;
 import io.crosscut.standinclient.Row;
-import io.crosscut.standinclient.StandinClient;
 import io.crosscut.standinclient.wire.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -78,36 +79,36 @@ final class WriteStep {
   private void sendDelete(int index, int partition) {
     String key = request.keys().get(index);
     describeWrite(index, partition, 0);
-    StandinClient client = request.getClient();
+    ServiceClient client = request.getClient();
     worker.sendWithRetries(
         request.createChannel(partition, this::cancelOperation),
         0,
         () ->
             plan.getOperation().isOnObjects()
-                ? client.getObjectStore().delete(partition, key)
-                : client.getDatabase().delete(partition, key),
-        reply -> acknowledgeWrite(index, partition, reply.position(), 0));
+                ? client.deleteObject(partition, key)
+                : client.deleteRow(partition, key),
+        reply -> acknowledgeWrite(index, partition, reply));
   }
 
   private void sendPayload(int index, int partition) {
     String key = request.keys().get(index);
     byte[] payload = createPayload(index, partition, null);
-    StandinClient client = request.getClient();
+    ServiceClient client = request.getClient();
     if (plan.getOperation() == Operation.QUEUE_PUBLISH) {
       worker.sendWithRetries(
           request.createChannel(partition, this::cancelOperation),
           payload.length,
-          () -> client.getQueue().publish(plan.topic(), partition, key, payload),
-          reply -> acknowledgeWrite(index, partition, reply.position(), reply.offset()));
+          () -> client.publishMessage(plan.topic(), partition, key, payload),
+          reply -> acknowledgeWrite(index, partition, reply));
     } else {
       worker.sendWithRetries(
           request.createChannel(partition, this::cancelOperation),
           payload.length,
           () ->
               plan.getOperation().isOnObjects()
-                  ? client.getObjectStore().put(partition, key, payload)
-                  : client.getDatabase().put(partition, key, payload),
-          reply -> acknowledgeWrite(index, partition, reply.position(), 0));
+                  ? client.putObject(partition, key, payload)
+                  : client.putRow(partition, key, payload),
+          reply -> acknowledgeWrite(index, partition, reply));
     }
   }
 
@@ -129,7 +130,7 @@ final class WriteStep {
     worker.sendWithRetries(
         request.createChannel(rows.getFirst().shard(), () -> rows.forEach(_ -> cancelOperation())),
         payloadBytes,
-        () -> request.getClient().getDatabase().insertAtomically(rows),
+        () -> request.getClient().insertRows(rows),
         decision -> {
           int decisionStream = plan.streams().getStream(rows.getFirst().shard()).index();
           // One critical section, so that a stop leaves all rows acknowledged or none.
@@ -141,8 +142,10 @@ final class WriteStep {
                               acknowledgeWrite(
                                   index,
                                   rows.get(index).shard(),
-                                  decision.position(),
-                                  decisionStream)));
+                                  new Acknowledgement(
+                                      decision.position(),
+                                      decision.maxPosition(),
+                                      decisionStream))));
         });
   }
 
@@ -175,8 +178,7 @@ final class WriteStep {
         () ->
             request
                 .getClient()
-                .getObjectStore()
-                .upload(partition, request.keys().get(index), content)
+                .uploadObject(partition, request.keys().get(index), content)
                 .thenApply(Optional::of)
                 .exceptionallyCompose(
                     failure ->
@@ -185,8 +187,7 @@ final class WriteStep {
                             : CompletableFuture.failedFuture(failure)),
         reply ->
             reply.ifPresentOrElse(
-                result -> acknowledgeWrite(index, partition, result.position(), 0),
-                this::cancelOperation));
+                result -> acknowledgeWrite(index, partition, result), this::cancelOperation));
   }
 
   /** Returns a payload, with the {@code amount} of a transfer's row, and records it. */
@@ -244,13 +245,13 @@ final class WriteStep {
         step.firstWrite() + index, plan.streams().getStream(partition).index(), key, checksum, 0);
   }
 
-  private void acknowledgeWrite(int index, int partition, long position, long offset) {
+  private void acknowledgeWrite(int index, int partition, Acknowledgement reply) {
     long nanos = System.nanoTime();
     long size = request.sizes()[index];
     long dueNanos = request.input().nanos() + UploadStream.computePacingNanos(plan.spec(), size);
     worker.updateRecords(
         statistics -> {
-          recorder.acknowledgeWrite(step.firstWrite() + index, position, offset, nanos);
+          recorder.acknowledgeWrite(step.firstWrite() + index, reply, nanos);
           statistics.addAcknowledged(
               plan.getOperation(),
               plan.streams().getStream(partition).index(),

@@ -27,6 +27,10 @@ public final class History {
   private static final int WRITE_OFFSET_AND_STREAM = 2;
   private static final int WRITE_POSITION = 3;
   private static final int WRITE_ACKNOWLEDGED = 4;
+
+  /** Only an external history has this column. */
+  private static final int WRITE_MAX_POSITION = 5;
+
   private static final int STEP_WRITES = 0;
   private static final int STEP_ISSUED = 1;
   private static final int STEP_LABEL_AND_DEPENDENCY_END = 2;
@@ -45,6 +49,7 @@ public final class History {
   public record ConsumerStart(String topic, String group, int partition, int stream, long offset) {}
 
   private final int runId;
+  private final boolean isExternal;
   private long originNanos;
   private final LongTable writes;
   private final LongTable steps;
@@ -59,9 +64,15 @@ public final class History {
 
   /** Creates an empty history of the run whose payloads carry {@code runId}. */
   public History(int runId) {
+    this(runId, false);
+  }
+
+  /** See {@link #isExternal}. */
+  public History(int runId, boolean isExternal) {
     this.runId = runId;
+    this.isExternal = isExternal;
     originNanos = System.nanoTime() - 1;
-    writes = new LongTable(5);
+    writes = new LongTable(isExternal ? 6 : 5);
     steps = new LongTable(3);
     dependencies = new LongTable(1);
     absences = new LongTable(3);
@@ -76,6 +87,7 @@ public final class History {
   public History(
       History history, IntPredicate isAcknowledgementHidden, IntToLongFunction positionOffsets) {
     runId = history.runId;
+    isExternal = history.isExternal;
     originNanos = history.originNanos;
     writes = history.writes;
     steps = history.steps;
@@ -87,6 +99,14 @@ public final class History {
     consumerStarts.addAll(history.consumerStarts);
     this.isAcknowledgementHidden = isAcknowledgementHidden;
     this.positionOffsets = positionOffsets;
+  }
+
+  /**
+   * Returns whether the services are unmodified servers. A position is then known only to be at
+   * most {@link #getMaxPosition}, and the writes of different objects have no order in time.
+   */
+  public boolean isExternal() {
+    return isExternal;
   }
 
   public int getRunId() {
@@ -162,8 +182,16 @@ public final class History {
 
   /** Records an acknowledgement that named {@code position} and arrived at {@code nanos}. */
   public void acknowledgeWrite(int write, long position, long nanos) {
-    writes.setCell(write, WRITE_POSITION, position);
+    setPositions(write, position, position);
     writes.setCell(write, WRITE_ACKNOWLEDGED, nanos - originNanos);
+  }
+
+  /** Replaces the bounds of a write's position, which differ only in an external history. */
+  public void setPositions(int write, long position, long maxPosition) {
+    writes.setCell(write, WRITE_POSITION, position);
+    if (isExternal) {
+      writes.setCell(write, WRITE_MAX_POSITION, maxPosition);
+    }
   }
 
   /** Moves all times of the finished history to another clock. {@code mapping} is increasing. */
@@ -233,6 +261,12 @@ public final class History {
   /** Returns the position of an acknowledged write in {@link #getPositionStream}. */
   public long getPosition(int write) {
     return writes.getCell(write, WRITE_POSITION) + positionOffsets.applyAsLong(write);
+  }
+
+  /** Returns the lowest marker position that is certain to include an acknowledged write. */
+  public long getMaxPosition(int write) {
+    return writes.getCell(write, isExternal ? WRITE_MAX_POSITION : WRITE_POSITION)
+        + positionOffsets.applyAsLong(write);
   }
 
   /**

@@ -26,7 +26,7 @@ final class ScriptedRun {
   static final String PARTITION = "queue/events/0";
   static final long MS = 1_000_000;
 
-  final History history = new History(RUN_ID);
+  final History history;
   final List<DataLoss> dataLosses = new ArrayList<>();
   long nowNanos = System.nanoTime();
   private final List<String> keys = new ArrayList<>();
@@ -35,6 +35,11 @@ final class ScriptedRun {
   private @Nullable Double queueRetentionS;
 
   ScriptedRun() {
+    this(false);
+  }
+
+  ScriptedRun(boolean isExternal) {
+    history = new History(RUN_ID, isExternal);
     List.of(SHARD, OTHER_SHARD, OBJECTS, PARTITION).forEach(history::addStream);
   }
 
@@ -56,6 +61,7 @@ final class ScriptedRun {
                 null,
                 null,
                 queueRetentionS,
+                null,
                 null,
                 null,
                 null,

@@ -1,0 +1,225 @@
+"""Tracks confluent-kafka's producer and consumer.
+
+docs/reference/kafka.md specifies the dependencies.
+"""
+
+import zlib
+from collections.abc import Callable, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
+
+from crosscut.context import DependencyContext, get_current_context
+from crosscut.tokens import Item, Position, compute_stream_id
+
+TOKEN_HEADER = "crosscut-token"
+COMMIT_TOKEN_TOPIC = "crosscut-commit-tokens"
+
+_LOG_HISTORY = 0
+_COMMITTED_HISTORY = 1
+_METADATA_TIMEOUT_S = 10
+
+DeliveryCallback = Callable[[KafkaError | None, Message], None]
+
+
+class _PositionFactory:
+    """Creates the positions of one cluster. It reads the cluster's id after the first reply."""
+
+    def __init__(self) -> None:
+        self._cluster_id: str | None = None
+
+    def create_position(
+        self, client: Producer | Consumer, topic: str, partition: int, history: int, offset: int
+    ) -> Position | None:
+        """Return None if the cluster reports no id."""
+        if self._cluster_id is None:
+            # This can run in a callback. A nested call on that thread would clear the driver's
+            # thread state, and the next callback would crash the process.
+            try:
+                with ThreadPoolExecutor(1) as executor:
+                    metadata = executor.submit(client.list_topics, topic, _METADATA_TIMEOUT_S)
+                self._cluster_id = metadata.result().cluster_id
+            except (KafkaException, RuntimeError):
+                return None
+        if self._cluster_id is None:
+            return None
+        stream_id = compute_stream_id("kafka", self._cluster_id, topic, str(partition))
+        return Position(stream_id, history, offset)
+
+
+class TrackedProducer(Producer):
+    """Stores the token in a header of each record. A delivery report adds the record to it."""
+
+    def __init__(self, config: Mapping[str, Any], **kwargs: Any) -> None:
+        settings = {**config, **kwargs}
+        for key in ("acks", "request.required.acks"):
+            if str(settings.get(key, "all")) not in ("all", "-1"):
+                raise ValueError(f"{key} is {settings[key]}; a TrackedProducer needs acks=all")
+        if str(settings.get("delivery.report.only.error", False)).lower() != "false":
+            raise ValueError(
+                "a TrackedProducer needs every report; unset delivery.report.only.error"
+            )
+        self._default_callback: DeliveryCallback | None = settings.pop("on_delivery", None)
+        self._transactional_id = str(settings.get("transactional.id"))
+        self._positions = _PositionFactory()
+        self._commit_token_partition = 0
+        self._is_commit_started = False
+        self._commit: Item | None = None
+        super().__init__(settings)
+
+    def produce(  # type: ignore[override]
+        self, topic: str, value: Any = None, key: Any = None, **kwargs: Any
+    ) -> None:
+        alias = kwargs.pop("callback", None)
+        callback = kwargs.pop("on_delivery", None) or alias or self._default_callback
+        self._produce_record(topic, value, key, callback, **kwargs)
+
+    def produce_batch(self, *args: Any, **kwargs: Any) -> int:
+        raise NotImplementedError("produce_batch cannot send the token's header; call produce")
+
+    def init_transactions(self, timeout: float = -1) -> None:
+        super().init_transactions(timeout)
+        topic = self.list_topics(COMMIT_TOKEN_TOPIC, _METADATA_TIMEOUT_S).topics[COMMIT_TOKEN_TOPIC]
+        if not topic.partitions:
+            raise ValueError(
+                f"a transactional TrackedProducer needs the topic {COMMIT_TOKEN_TOPIC}; create it"
+            )
+        checksum = zlib.crc32(self._transactional_id.encode())
+        self._commit_token_partition = checksum % len(topic.partitions)
+
+    def begin_transaction(self) -> None:
+        super().begin_transaction()
+        self._is_commit_started = False
+        self._commit = None
+
+    def commit_transaction(self, timeout: float = -1) -> None:
+        """Store what the commit depends on in one more record, which also names the commit."""
+        # A commit can be repeated after a timeout, and then accepts no record.
+        if not self._is_commit_started:
+            self._produce_record(
+                COMMIT_TOKEN_TOPIC,
+                None,
+                None,
+                self._record_commit_token,
+                partition=self._commit_token_partition,
+            )
+            self._is_commit_started = True
+        super().commit_transaction(timeout)
+        if self._commit:
+            get_current_context().add_dependency(self._commit)
+        else:
+            get_current_context().record_omission()
+
+    def _record_commit_token(self, error: KafkaError | None, message: Message) -> None:
+        if not error and (position := self._find_position(message)):
+            self._commit = Item(position.stream_id, str(position.position - 1))
+
+    def _produce_record(
+        self, topic: str, value: Any, key: Any, callback: DeliveryCallback | None, **kwargs: Any
+    ) -> None:
+        write = get_current_context().start_write()
+        given = kwargs.pop("headers", None) or []
+        # A forwarded record has the token of its first producer.
+        headers = [
+            header
+            for header in (given.items() if isinstance(given, Mapping) else given)
+            if header[0] != TOKEN_HEADER
+        ]
+
+        def record_delivery(error: KafkaError | None, message: Message) -> None:
+            if not error:
+                if position := self._find_position(message):
+                    write.record_acknowledgement(position)
+                else:
+                    write.context.record_omission()
+            if callback:
+                callback(error, message)
+
+        headers.append((TOKEN_HEADER, write.token.encode_bytes()))
+        super().produce(topic, value, key, on_delivery=record_delivery, headers=headers, **kwargs)
+
+    def _find_position(self, message: Message) -> Position | None:
+        topic, partition, offset = message.topic(), message.partition(), message.offset()
+        # A broker can acknowledge a duplicate of an old batch without its offset.
+        if topic is None or partition is None or offset is None or offset < 0:
+            return None
+        return self._positions.create_position(self, topic, partition, _LOG_HISTORY, offset + 1)
+
+
+class TrackedConsumer(Consumer):
+    """Adds what it reads and commits to the context, before the application sees it."""
+
+    def __init__(self, config: Mapping[str, Any], **kwargs: Any) -> None:
+        settings = {**config, **kwargs}
+        is_committed = settings.get("isolation.level", "read_committed") == "read_committed"
+        self._read_history = _COMMITTED_HISTORY if is_committed else _LOG_HISTORY
+        group_id = compute_stream_id("kafka-group", str(settings.get("group.id", "")))
+        self._group_history = 2 + (group_id >> 16)
+        self._positions = _PositionFactory()
+        # Without this callback, the application does not learn of an asynchronous commit.
+        if on_commit := settings.get("on_commit"):
+
+            def record_commit(error: KafkaError | None, offsets: list[TopicPartition]) -> None:
+                if not error:
+                    self._record_group_offsets(offsets)
+                on_commit(error, offsets)
+
+            settings["on_commit"] = record_commit
+        super().__init__(settings)
+
+    def poll(self, timeout: float = -1) -> Message | None:
+        message = super().poll(timeout)
+        if message is not None:
+            self._record_message(get_current_context(), message)
+        return message
+
+    def consume(self, num_messages: int = 1, timeout: float = -1) -> list[Message]:
+        messages = super().consume(num_messages, timeout)
+        for message in messages:
+            self._record_message(get_current_context(), message)
+        return messages
+
+    def create_context(self, message: Message) -> DependencyContext:
+        """Return a new context that depends only on ``message``."""
+        context = DependencyContext()
+        self._record_message(context, message)
+        return context
+
+    def commit(self, *args: Any, **kwargs: Any) -> Any:
+        offsets = super().commit(*args, **kwargs)
+        self._record_group_offsets(offsets or [])
+        return offsets
+
+    def committed(self, *args: Any, **kwargs: Any) -> list[TopicPartition]:
+        offsets = super().committed(*args, **kwargs)
+        self._record_group_offsets(offsets)
+        return offsets
+
+    def get_watermark_offsets(self, partition: TopicPartition, *args: Any, **kwargs: Any) -> Any:
+        offsets = super().get_watermark_offsets(partition, *args, **kwargs)
+        if offsets and offsets[1] >= 0:
+            end = TopicPartition(partition.topic, partition.partition, offsets[1])
+            self._record_position(get_current_context(), end, _LOG_HISTORY)
+        return offsets
+
+    def _record_message(self, context: DependencyContext, message: Message) -> None:
+        topic, partition, offset = message.topic(), message.partition(), message.offset()
+        if not message.error() and topic and partition is not None and offset is not None:
+            end = TopicPartition(topic, partition, offset + 1)
+            self._record_position(context, end, self._read_history)
+
+    def _record_group_offsets(self, offsets: Iterable[TopicPartition]) -> None:
+        for offset in offsets:
+            if not offset.error and offset.offset >= 0:
+                self._record_position(get_current_context(), offset, self._group_history)
+
+    def _record_position(
+        self, context: DependencyContext, end: TopicPartition, history: int
+    ) -> None:
+        if position := self._positions.create_position(
+            self, end.topic, end.partition, history, end.offset
+        ):
+            context.add_dependency(position)
+        else:
+            context.record_omission()

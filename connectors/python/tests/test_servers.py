@@ -1,0 +1,182 @@
+"""ApplicationTest runs these on servers whose backup lists no new object.
+
+Each write here follows the read of an object under cause/, which has no token. ApplicationTest
+then requires all of those in a restored cut, where only the writes' tokens can have put them.
+"""
+
+import io
+import os
+import unittest
+import uuid
+from contextlib import closing
+from typing import Any
+
+import boto3
+import psycopg
+from botocore.exceptions import ClientError
+from confluent_kafka import TopicPartition
+
+from crosscut import DependencyContext
+from crosscut.kafka import TrackedConsumer, TrackedProducer
+from crosscut.postgres import TrackedConnection
+from crosscut.s3 import S3Tracker
+from crosscut.tokens import Item, Position
+
+BUCKET = "receipts"
+TOPIC = "payments"
+INSERT = "INSERT INTO payment VALUES (%s)"
+
+
+@unittest.skipUnless("LEDGER_URL" in os.environ, "ApplicationTest starts the servers")
+class ServerTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.kafka_settings = {"bootstrap.servers": os.environ["KAFKA_SERVERS"]}
+        self.context = self.enterContext(DependencyContext().make_current())
+        tracker = self.enterContext(S3Tracker(self.kafka_settings, [BUCKET]))
+        self.plain_s3 = self.enterContext(closing(boto3.client("s3")))
+        self.s3 = tracker.track_client(self.enterContext(closing(boto3.client("s3"))))
+
+    def connect_ledger(self, **options: Any) -> TrackedConnection[Any]:
+        return self.enterContext(TrackedConnection.connect(os.environ["LEDGER_URL"], **options))
+
+    def put_cause(self) -> str:
+        key = f"cause/{self._testMethodName}/{uuid.uuid4()}"
+        self.plain_s3.put_object(Bucket=BUCKET, Key=key, Body=b"cause")
+        return key
+
+    def read_cause(self) -> None:
+        self.s3.head_object(Bucket=BUCKET, Key=self.put_cause())
+
+    def assert_only_position(self) -> Position:
+        token = self.context.get_token()
+        self.assertTrue(token.is_complete)
+        self.assertEqual([type(each) for each in token.dependencies], [Position])
+        position = token.dependencies[0]
+        assert isinstance(position, Position)
+        return position
+
+    def test_each_kind_of_commit_stores_the_token(self) -> None:
+        ledger = self.connect_ledger()
+        ledger.execute(INSERT, ["python commit"])
+        self.read_cause()
+        ledger.commit()
+        self.assert_only_position()
+        with ledger.transaction():
+            ledger.execute(INSERT, ["python block"])
+            self.read_cause()
+        ledger.execute(INSERT, ["python statement"])
+        self.read_cause()
+        ledger.execute("/* raw */ COMMIT")
+        ledger.autocommit = True
+        self.read_cause()
+        ledger.cursor().executemany(INSERT, [["python batch 1"], ["python batch 2"]])
+        self.read_cause()
+        with ledger.cursor().copy("COPY payment FROM STDIN") as copy:
+            copy.write_row(["python copy"])
+        self.assert_only_position()
+
+    def test_error_reveals_the_conflicting_row_and_leaves_the_transaction_aborted(self) -> None:
+        ledger = self.connect_ledger()
+        other = self.connect_ledger(autocommit=True)
+        ledger.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
+        ledger.execute(INSERT, ["python rolled back"])
+        for is_nested in (True, False):
+            with DependencyContext().make_current() as writer:
+                other.execute(INSERT, [f"python conflict {is_nested}"])
+            with self.assertRaises(psycopg.errors.UniqueViolation):
+                if is_nested:
+                    with ledger.transaction():
+                        ledger.execute(INSERT, ["python conflict True"])
+                else:
+                    ledger.execute(INSERT, ["python conflict False"])
+            written = writer.get_token().dependencies[0]
+            assert isinstance(written, Position)
+            self.assertGreaterEqual(self.assert_only_position().position, written.position)
+        with self.assertRaises(psycopg.errors.InFailedSqlTransaction):
+            ledger.execute("SELECT 1")
+        ledger.commit()
+        query = "SELECT count(*) FROM payment WHERE id = 'python rolled back'"
+        self.assertEqual(ledger.execute(query).fetchone(), (0,))
+
+    def test_replies_without_a_position_make_the_token_incomplete(self) -> None:
+        ledger = self.connect_ledger(autocommit=True)
+        with ledger.transaction(), ledger.cursor("named") as cursor:
+            self.assertEqual(cursor.execute("SELECT 1").fetchall(), [(1,)])
+        self.assert_only_position()
+
+        self.assertEqual(next(ledger.cursor().stream("SELECT generate_series(1, 3)")), (1,))
+
+        self.assertFalse(self.context.get_token().is_complete)
+        with self.assertRaisesRegex(psycopg.NotSupportedError, "pipeline"):
+            ledger.pipeline()
+
+    def test_records_and_transactions_store_the_token(self) -> None:
+        producer = TrackedProducer(self.kafka_settings)
+        self.read_cause()
+        producer.produce(TOPIC, "python message", headers={"crosscut-token": b"forwarded"})
+        producer.flush()
+        sent = self.assert_only_position()
+
+        transactional = TrackedProducer({**self.kafka_settings, "transactional.id": "python"})
+        transactional.init_transactions()
+        transactional.begin_transaction()
+        transactional.produce(TOPIC, "python transaction")
+        transactional.flush()
+        self.read_cause()
+        transactional.commit_transaction()
+        self.assertEqual([type(each) for each in self.context.get_token().dependencies][-1], Item)
+
+        settings = {**self.kafka_settings, "group.id": "python", "enable.auto.commit": False}
+        with closing(TrackedConsumer(settings)) as consumer:
+            consumer.assign([TopicPartition(TOPIC, 0, sent.position - 1)])
+            with DependencyContext().make_current() as reader:
+                message = consumer.poll(60)
+                assert message is not None
+                consumer.commit(message=message, asynchronous=False)
+                self.connect_ledger(autocommit=True).execute("SELECT 1")
+        self.assertIn(Position(sent.stream_id, 1, sent.position), reader.get_token().dependencies)
+        self.assertEqual(len(reader.get_token().dependencies), 3)
+        with self.assertRaisesRegex(ValueError, "acks=all"):
+            TrackedProducer({**self.kafka_settings, "acks": 1})
+
+    def test_each_kind_of_object_write_stores_the_token(self) -> None:
+        self.read_cause()
+        self.s3.put_object(Bucket=BUCKET, Key="python/put", Body=b"1", Metadata={"own": "1"})
+        self.assertEqual(
+            self.s3.head_object(Bucket=BUCKET, Key="python/put")["Metadata"], {"own": "1"}
+        )
+        self.read_cause()
+        self.s3.upload_fileobj(io.BytesIO(b"2" * (9 << 20)), BUCKET, "python/multipart")
+        requests: list[Any] = []
+        self.s3.meta.events.register(
+            "before-send.s3.CopyObject", lambda request, **_: requests.append(request)
+        )
+        self.s3.copy_object(
+            Bucket=BUCKET, Key="python/a + b", CopySource=f"{BUCKET}/{self.put_cause()}"
+        )
+        self.assertIn(b"?versionId=", requests[0].headers["x-amz-copy-source"])
+        with self.assertRaises(self.s3.exceptions.NoSuchKey):
+            self.s3.copy_object(Bucket=BUCKET, Key="python/none", CopySource=f"{BUCKET}/absent")
+        self.s3.put_object(Bucket=BUCKET, Key="python/deleted", Body=b"3")
+        self.read_cause()
+        deletion = {"Objects": [{"Key": "python/deleted"}], "Quiet": True}
+        self.assertNotIn("Deleted", self.s3.delete_objects(Bucket=BUCKET, Delete=deletion))
+        self.assertTrue(self.context.get_token().is_complete)
+
+    def test_listing_and_failed_condition_reveal_versions(self) -> None:
+        for _ in range(3):
+            self.put_cause()
+        pages = self.s3.get_paginator("list_objects_v2").paginate(
+            Bucket=BUCKET, Prefix=f"cause/{self._testMethodName}/", MaxKeys=2
+        )
+        self.assertEqual(sum(page["KeyCount"] for page in pages), 3)
+        with self.assertRaises(ClientError):
+            self.s3.get_object(Bucket=BUCKET, Key=self.put_cause(), IfMatch='"other"')
+        self.assertEqual(len(self.context.get_token().dependencies), 4)
+
+        token_text, _, time_text = self.context.export_wait_token().partition(".")
+
+        self.assertRegex(time_text, r"^\d{13}\.\d{13}$")
+        with DependencyContext().make_current() as self.context:
+            self.context.import_token(token_text)
+            self.assert_only_position()

@@ -1,0 +1,9 @@
+# KB363: an S3 cut lacked an object without a flag
+
+| Case | Options | Choice |
+|---|---|---|
+| A copy races with an overwrite of its source. The intent named the older version, and a reader can pull the copy into a cut before its journal entry | Let the agent add the source's newest version; `If-Match` and a retry; name the version | Name it. The agent would have to remember intents across takeovers, and an interceptor cannot retry. The wrapper's HEAD replaces a listing. Copies now need `s3:GetObjectVersion` |
+| The bucket and its topics return to old disks. The lost marker node named the version to check, and its loss caused an automatic reseed | Never reseed automatically; put that version in the position | In the position, which grows from 57 to about 110 bytes. `verifyMarker`, which precedes each automatic reseed, checks the bucket before the topic |
+| MinIO lists no `a/b` while `a` exists | None was found | Open. No request shows such a key to a client that does not know its name |
+
+The second check has the resolution of `LastModified`: it misses an old disk that has the cut's newest version, but lacks another of the same second.

@@ -1,0 +1,129 @@
+package io.crosscut.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.coordinator.ClosureRounds.Participant;
+import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.platform.Connection;
+import io.crosscut.platform.Message;
+import io.crosscut.platform.PeerIdentity;
+import io.crosscut.protocol.marker.ClosureFindings;
+import io.crosscut.protocol.message.ClosureProtocol.EndsObserved;
+import io.crosscut.protocol.message.ClosureProtocol.ExtendMarker;
+import io.crosscut.protocol.message.ClosureProtocol.JoinClosure;
+import io.crosscut.protocol.message.ClosureProtocol.MarkerProposal;
+import io.crosscut.protocol.message.ClosureProtocol.ObserveEnds;
+import io.crosscut.protocol.message.ClosureProtocol.ProposeMarker;
+import io.crosscut.protocol.topology.SourceHistory;
+import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ClosureRoundsTest {
+  private static final long CLOSURE_ID = 1;
+  private static final long EPOCH = 5;
+
+  private record Request(String source, Message message) {}
+
+  private record AgentConnection(String source, List<Request> requests) implements Connection {
+    @Override
+    public void send(Message message) {
+      requests.add(new Request(source, message));
+    }
+
+    @Override
+    public long getQueuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public Optional<PeerIdentity> getPeerIdentity() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final List<Request> requests = new ArrayList<>();
+
+  @Test
+  void dependencyReachesEverySourceWithItsStreamId() {
+    DependencyToken row = DependencyToken.createToken(List.of(new PositionDependency(7, 0, 100)));
+    List<Participant> participants =
+        List.of(
+            createParticipant("clone", 7, DependencyToken.EMPTY),
+            createParticipant("ledger", 7, DependencyToken.EMPTY),
+            createParticipant("bus", 8, row));
+    ClosureRounds rounds =
+        new ClosureRounds(CLOSURE_ID, EPOCH, participants, true, DeferredDependencies.NONE);
+
+    assertThat(rounds.advanceRounds()).isFalse();
+
+    assertThat(listReceivers(ExtendMarker.class)).containsExactly("clone", "ledger");
+  }
+
+  @Test
+  void noSourceProposesBeforeTheLastObservationOfThisClosure() {
+    Participant bus = createParticipant("bus", true);
+    Participant audit = createParticipant("audit", true);
+    List<Participant> participants = List.of(createParticipant("ledger", false), bus, audit);
+    Position ends = new Position(new byte[] {1});
+    ClosureRounds rounds =
+        new ClosureRounds(CLOSURE_ID, EPOCH, participants, true, DeferredDependencies.NONE);
+
+    bus.member.acceptMessage(new EndsObserved(CLOSURE_ID, ends));
+    audit.member.acceptMessage(new EndsObserved(CLOSURE_ID + 1, ends));
+    assertThat(rounds.advanceRounds()).isFalse();
+    assertThat(listReceivers(ObserveEnds.class)).containsExactly("bus", "audit");
+    assertThat(listReceivers(ProposeMarker.class)).isEmpty();
+    assertThat(participants).filteredOn(each -> rounds.isAwaiting(each.member)).containsOnly(audit);
+
+    requests.clear();
+    audit.member.acceptMessage(new EndsObserved(CLOSURE_ID, ends));
+    assertThat(rounds.advanceRounds()).isFalse();
+    assertThat(requests)
+        .extracting(request -> ((ProposeMarker) request.message).observedEnds())
+        .containsExactly(null, ends, ends);
+  }
+
+  private List<String> listReceivers(Class<? extends Message> type) {
+    return requests.stream()
+        .filter(request -> type.isInstance(request.message))
+        .map(Request::source)
+        .toList();
+  }
+
+  /** Returns a source whose agent has already answered the first round. */
+  private Participant createParticipant(String name, long streamId, DependencyToken dependencies) {
+    Participant participant = createParticipant(name, false);
+    participant.member.acceptMessage(
+        new MarkerProposal(
+            CLOSURE_ID,
+            new Marker(EPOCH, List.of()),
+            List.of(streamId),
+            dependencies.encodeBytes(),
+            true,
+            ClosureFindings.NONE,
+            0,
+            0,
+            null));
+    return participant;
+  }
+
+  private Participant createParticipant(String name, boolean observesEnds) {
+    ClosureMember member = new ClosureMember(new AgentConnection(name, requests));
+    SourceTopology source = new SourceTopology(name, "external", List.of(name));
+    return new Participant(
+        SourceHistory.create(new SourceDefinition(source, "agent-" + name, 1), 1, 1),
+        member,
+        new JoinClosure(1, 1, 0, 1, true, 0, observesEnds),
+        ClosedCuts.EMPTY);
+  }
+}

@@ -1,0 +1,178 @@
+package io.crosscut.systemtests;
+
+import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.ClusterStatus.State;
+import io.crosscut.admin.RestorableCuts;
+import io.crosscut.admin.process.LocalNode;
+import io.crosscut.admin.process.Signal;
+import io.crosscut.bench.local.ClusterPlan;
+import io.crosscut.bench.local.HostCounts;
+import io.crosscut.platform.Address;
+import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.standin.ServiceDirectories;
+import io.crosscut.standin.StandinConfig;
+import io.crosscut.standinclient.StandinClient;
+import io.crosscut.systemtests.CrosscutProcess.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Loses source hosts under load, and compares their rebuilds with the clients' record. */
+class SourceRebuildTest extends OperatorTestBase {
+  @Test
+  void rebuildKeepsSavedWritesListsDependentsAndResumesTheBackup() throws Exception {
+    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
+    cluster =
+        workspace.createCluster(
+            new ClusterPlan(
+                2,
+                Map.of(),
+                1,
+                new HostCounts(2, 0, 1),
+                null,
+                ClusterPlan.createDefault().link(),
+                100),
+            true);
+    startStoppedNodes();
+
+    Result refusal =
+        runCommand(
+            "restore",
+            "--source=objects-0",
+            "--timeout=1s",
+            "--output",
+            directory.resolve("unused"));
+    assertThat(refusal.exitCode()).isEqualTo(2);
+    assertThat(directory.resolve("unused")).doesNotExist();
+
+    loseAndRebuildSource("objects-0", /* hasNewAddress= */ true);
+    loseAndRebuildSource("database-0", /* hasNewAddress= */ false);
+
+    JsonNode drill = runCommand("drill", "--max-age=3m", "--scratch", directory).parseJson();
+    assertThat(drill.required("acknowledged_losses").findValuesAsString("source"))
+        .containsExactly("objects-0", "database-0");
+  }
+
+  private void loseAndRebuildSource(String source, boolean hasNewAddress) throws Exception {
+    List<LocalNode> host = listNodesNamed(source, "agent-" + source);
+    Set<String> savedIds;
+    PaymentLoad load = new PaymentLoad(cluster.getConfig(), source + "-");
+    try (load) {
+      load.awaitFurtherPayments(50);
+      savedIds = Set.copyOf(load.acknowledgedAt.keySet());
+      runCommand("wait", "--timeout=3m", "--token=" + load.exportToken()).requireSuccess();
+      cluster.sendSignal(listNodesNamed("agent-" + source), Signal.STOP);
+      load.awaitFurtherPayments(50);
+      cluster.killNodes(host);
+    }
+    for (LocalNode node : host) {
+      new SystemDisk().deleteRecursively(node.dataDirectory());
+    }
+    if (hasNewAddress) {
+      moveToNewAddress(source);
+    } else {
+      startWithEmptyDisk(source);
+    }
+
+    Path outputDirectory = directory.resolve("rebuild-" + source);
+    JsonNode report =
+        runCommand("restore", "--source", source, "--timeout=3m", "--output", outputDirectory)
+            .parseJson();
+    assertThat(
+            runCommand("restore", "--source", source, "--output", outputDirectory)
+                .parseJson()
+                .required("epoch"))
+        .as("the epoch of a repeated command")
+        .isEqualTo(report.required("epoch"));
+    cluster.killNodes(listNodesNamed(source, "agent-" + source));
+    startStoppedNodes();
+
+    Path laterList = outputDirectory.resolve("later.jsonl");
+    runCommand("dependents", "--source", source, "--output", laterList).requireSuccess();
+    Set<String> listedKeys = PaymentLoad.readListedKeys(laterList);
+    assertThat(PaymentLoad.readListedKeys(outputDirectory.resolve("dependents.jsonl")))
+        .isNotEmpty()
+        .isSubsetOf(listedKeys);
+    assertProductionMatchesRecord(load, savedIds, listedKeys);
+    assertOnlyLaterCutsAreFlagged(report.required("epoch").asLong());
+  }
+
+  /** The other database server needs the new address only for transfers. */
+  private void moveToNewAddress(String source) throws IOException {
+    try (PortReservation ports = new PortReservation()) {
+      Address address = ports.allocateAddress();
+      ClusterConfig config = cluster.getConfig();
+      String formerAddress = config.getSource(source, StandinConfig.class).address().toString();
+      Files.writeString(
+          cluster.getConfigFile(),
+          Files.readString(cluster.getConfigFile()).replace(formerAddress, address.toString()));
+      cluster = workspace.openRestoredCluster(cluster.getDirectory());
+      assertThat(cluster.getConfig().getSource(source, StandinConfig.class).address())
+          .isEqualTo(address);
+    }
+  }
+
+  private void startWithEmptyDisk(String source) throws Exception {
+    cluster.startNodes(listNodesNamed(source, "agent-" + source));
+    waitUntil(
+        "status offers the rebuild",
+        () -> runCommand("status").output().contains("to rebuild it from the backup"));
+    assertThat(runCommand("restore", "--source", source, "--dry-run").errorOutput())
+        .contains("is in use");
+    cluster.killNodes(listNodesNamed(source));
+  }
+
+  private void assertProductionMatchesRecord(
+      PaymentLoad load, Set<String> savedIds, Set<String> listedKeys) {
+    int incompleteCount = 0;
+    try (StandinClient client =
+        new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()))) {
+      for (String id : load.acknowledgedAt.keySet()) {
+        List<String> rowKeys = PaymentLoad.listRowKeys(client, id);
+        List<String> presentKeys =
+            rowKeys.stream()
+                .filter(key -> client.getDatabase().get(key).join().isPresent())
+                .toList();
+        boolean isComplete =
+            presentKeys.equals(rowKeys) && client.getObjectStore().get(id).join().isPresent();
+        if (savedIds.contains(id)) {
+          assertThat(isComplete)
+              .as("payment %s, which a wait has confirmed, is complete", id)
+              .isTrue();
+          assertThat(listedKeys).doesNotContainAnyElementsOf(rowKeys);
+        } else if (!isComplete) {
+          incompleteCount++;
+          assertThat(listedKeys)
+              .as("the rows of the incomplete payment %s", id)
+              .containsAll(presentKeys);
+        }
+      }
+    }
+    assertThat(incompleteCount).as("payments with a lost write").isPositive();
+  }
+
+  private void assertOnlyLaterCutsAreFlagged(long restoredEpoch) throws Exception {
+    try (CatalogClient catalog = new CatalogClient(cluster.getConfig())) {
+      RestorableCuts cuts = catalog.readRestorableCuts();
+      long firstLaterEpoch = cuts.savedEpochs().findFirstPresent(restoredEpoch + 1);
+      assertThat(cuts.getCaveats(restoredEpoch).breaks()).isEmpty();
+      assertThat(cuts.getCaveats(firstLaterEpoch).flagged()).isTrue();
+      assertThat(cuts.getCaveats(cuts.savedEpochs().getLast()).flagged()).isTrue();
+      assertThat(catalog.getStatus().state()).isNotEqualTo(State.HEALTHY);
+
+      waitUntil("the loss is acknowledged", () -> runCommand("acknowledge").exitCode() == 0);
+
+      waitUntil("the state is healthy", () -> catalog.getStatus().state() == State.HEALTHY);
+    }
+  }
+}
