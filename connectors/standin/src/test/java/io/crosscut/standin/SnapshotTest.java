@@ -94,6 +94,8 @@ final class SnapshotTest {
 
     assertThat(source.needsSnapshot()).isTrue();
     assertThat(expected.values).containsKeys("0/1", "1/1");
+    // A running trimmer probes the pins of its last listing, which recreates their lock files.
+    cluster.stopServer("queue");
     for (Map.Entry<SourceSnapshot, Map<String, Object>> entry : expectedValues.entrySet()) {
       try (SourceSnapshot snapshot = entry.getKey()) {
         assertThat(StateCopy.readSnapshot(snapshot).values).isEqualTo(entry.getValue());
