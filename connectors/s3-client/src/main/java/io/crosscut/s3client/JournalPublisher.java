@@ -23,9 +23,9 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class JournalPublisher implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(JournalPublisher.class.getName());
   private static final int MAX_QUEUED_ENTRY_COUNT = 4096;
-  private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
+  private final Duration acknowledgementTimeout;
   private final Producer<byte[], byte[]> producer;
 
   /** Calls {@link Producer#send}, which blocks while metadata or buffer memory is missing. */
@@ -45,7 +45,8 @@ final class JournalPublisher implements AutoCloseable {
   /** A circuit breaker, which a timeout opens and the next acknowledgement closes. */
   private final AtomicBoolean isUnavailable = new AtomicBoolean();
 
-  JournalPublisher(Map<String, ?> kafkaProperties) {
+  JournalPublisher(Map<String, ?> kafkaProperties, Duration acknowledgementTimeout) {
+    this.acknowledgementTimeout = acknowledgementTimeout;
     Map<String, Object> properties = new HashMap<>(kafkaProperties);
     properties.putIfAbsent(ProducerConfig.LINGER_MS_CONFIG, 0);
     properties.putIfAbsent(ProducerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
@@ -74,7 +75,7 @@ final class JournalPublisher implements AutoCloseable {
       return false;
     }
     try {
-      publication.get(ACKNOWLEDGEMENT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      publication.get(acknowledgementTimeout.toMillis(), TimeUnit.MILLISECONDS);
       return true;
     } catch (ExecutionException | TimeoutException e) {
       openCircuitBreaker(e);

@@ -1,6 +1,7 @@
 package io.crosscut.s3client;
 
 import io.crosscut.externalclient.DependencyContext;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -19,6 +20,8 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
  * }</pre>
  */
 public final class S3Tracker implements AutoCloseable {
+  private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(2);
+
   private final Map<String, BucketNames> buckets;
   private final Supplier<DependencyContext> contexts;
   private final JournalPublisher journal;
@@ -36,9 +39,17 @@ public final class S3Tracker implements AutoCloseable {
   /** Creates a tracker that calls {@code contexts} once for each request, on its thread. */
   public S3Tracker(
       Map<String, ?> kafkaProperties, Set<String> buckets, Supplier<DependencyContext> contexts) {
+    this(kafkaProperties, buckets, contexts, ACKNOWLEDGEMENT_TIMEOUT);
+  }
+
+  S3Tracker(
+      Map<String, ?> kafkaProperties,
+      Set<String> buckets,
+      Supplier<DependencyContext> contexts,
+      Duration acknowledgementTimeout) {
     this.buckets = buckets.stream().collect(Collectors.toMap(name -> name, BucketNames::new));
     this.contexts = contexts;
-    journal = new JournalPublisher(kafkaProperties);
+    journal = new JournalPublisher(kafkaProperties, acknowledgementTimeout);
   }
 
   /** Builds a client with the settings of {@code builder} and the tracking interceptor. */

@@ -8,6 +8,7 @@ import io.crosscut.connector.external.ServerInspection.Finding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -82,8 +83,9 @@ class S3InspectionTest {
                 .versioningConfiguration(v -> v.status(BucketVersioningStatus.SUSPENDED)));
     String journal = bucket.names.getJournalTopic();
     try (Admin admin = KAFKA.createAdmin()) {
-      admin.deleteTopics(List.of(journal, bucket.names.getMarkerTopic())).all().get();
-      TestBucket.waitUntil(() -> !admin.listTopics().names().get().contains(journal));
+      List<String> topics = List.of(journal, bucket.names.getMarkerTopic());
+      admin.deleteTopics(topics).all().get();
+      TestBucket.waitUntil(() -> Collections.disjoint(admin.listTopics().names().get(), topics));
     }
     KAFKA.createTopic(
         journal,

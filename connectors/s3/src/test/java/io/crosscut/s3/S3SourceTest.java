@@ -131,8 +131,10 @@ class S3SourceTest {
       throws Exception {
     TestBackup backup = seedAndAwaitCertainty();
     List<ItemDependency> older = List.of(putText("a", "1"), deleteKey("a"), putText("b", "1"));
-    List<ItemDependency> newer = List.of(putText("a", "2"), deleteKey("b"));
+    ItemDependency second = putText("a", "2");
+    // It precedes the cut's newest version, so its second is uncertain at any speed.
     putText("a", "3");
+    List<ItemDependency> newer = List.of(second, deleteKey("b"));
     backup.cutDependencies(newer);
     if (isTakenOver) {
       backup.source = bucket.openSource();
@@ -207,10 +209,10 @@ class S3SourceTest {
     TestBackup backup = TestBackup.seedBucket(bucket);
     IntStream.range(0, 9).forEach(number -> putText("key-" + number, "1"));
     deleteKey("deleted");
-    backup.cutJournal();
-    long epoch = backup.marker.epoch();
     S3Connector connector = new S3Connector();
+    long epoch = backup.marker.epoch() + 1;
     assertThat(connector.getAllItemsEpoch(backup.marker).orElseThrow()).isLessThan(epoch);
+    backup.cutJournal();
 
     int untrackedCount = backup.untrackedCount;
     while (connector.getAllItemsEpoch(backup.marker).orElseThrow() < epoch) {

@@ -11,6 +11,7 @@ import io.crosscut.platform.Address;
 import io.crosscut.s3client.BucketNames;
 import io.crosscut.s3client.JournalEntry;
 import io.crosscut.s3client.S3Tracker;
+import io.crosscut.s3client.TestTrackers;
 import io.crosscut.s3client.VersionReference;
 import io.crosscut.servers.s3.S3Server;
 import java.io.IOException;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -121,8 +121,7 @@ final class TestBucket implements AutoCloseable {
   }
 
   S3Tracker openTracker() {
-    return registerResource(
-        new S3Tracker(Map.of("bootstrap.servers", KAFKA.getBootstrapServers()), Set.of(name)));
+    return registerResource(TestTrackers.createTracker(KAFKA.getBootstrapServers(), name));
   }
 
   S3Client openTrackedClient(S3Tracker tracker, ExecutionInterceptor... interceptors) {

@@ -160,14 +160,21 @@ public final class S3Server implements ServerGroup, Closeable {
       startServer(index);
     }
     for (int index = 0; index < addresses.size(); index++) {
-      try (S3Client client =
-          createClientBuilder().endpointOverride(listEndpoints().get(index)).build()) {
+      URI endpoint = listEndpoints().get(index);
+      try (S3Client client = createClientBuilder().endpointOverride(endpoint).build();
+          StsClient sts =
+              configureBuilder(StsClient.builder()).endpointOverride(endpoint).build()) {
         getProcess(index)
             .waitUntilReady(
                 () ->
                     addresses.size() == 1
                         ? client.listBuckets().sdkHttpResponse().isSuccessful()
                         : writesToAllDrives(client),
+                START_TIMEOUT);
+        // MinIO serves the root user before its IAM subsystem accepts other credentials.
+        getProcess(index)
+            .waitUntilReady(
+                () -> sts.assumeRole(request -> request.durationSeconds(900)).credentials() != null,
                 START_TIMEOUT);
       }
     }

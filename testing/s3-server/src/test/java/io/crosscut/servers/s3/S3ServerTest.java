@@ -20,6 +20,8 @@ class S3ServerTest {
                 .build()) {
       server.createVersionedBucket("receipts");
       first.putObject(request -> request.bucket("receipts").key("a"), RequestBody.fromString("1"));
+      // MinIO releases a write lock after its reply, and a killed node's lock remains for a minute.
+      last.headObject(request -> request.bucket("receipts").key("a"));
 
       server.killServer(0);
 
