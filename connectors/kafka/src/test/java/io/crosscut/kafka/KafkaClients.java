@@ -1,9 +1,11 @@
 package io.crosscut.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.kafkaclient.TrackedProducer;
+import io.crosscut.platform.Futures;
 import io.crosscut.servers.kafka.KafkaCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -26,12 +30,23 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Applications of a cluster, through the official client. */
 public final class KafkaClients {
+  /** A call of the connector that sends requests. */
+  @FunctionalInterface
+  public interface BrokerCall<T> {
+    T getResult() throws IOException;
+  }
+
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Pattern UNAVAILABLE_BROKER =
+      Pattern.compile("did not answer within|has fenced it|is unreachable|has no leader");
 
   private KafkaClients() {}
 
@@ -169,6 +184,60 @@ public final class KafkaClients {
           .get();
     }
     waitUntil(key + " is " + value, () -> readSetting(cluster, topic, key).equals(value));
+  }
+
+  /**
+   * Makes the leader of partition 0 refuse every batch. It reports a setting before its log applies
+   * it, so this probes with a record whose timestamp the log refuses after the check of its size.
+   */
+  public static void refuseWrites(KafkaCluster cluster, String topic) throws Exception {
+    changeSetting(cluster, topic, "max.message.bytes", "1");
+    try (Producer<String, String> producer =
+        createProducer(cluster, "enable.idempotence", "false")) {
+      long timestampMs = System.currentTimeMillis() + Duration.ofDays(365).toMillis();
+      waitUntil(
+          topic + " refuses a record for its size",
+          () ->
+              catchThrowable(
+                          producer.send(new ProducerRecord<>(topic, 0, timestampMs, "key", "probe"))
+                              ::get)
+                      .getCause()
+                  instanceof RecordTooLargeException);
+    }
+  }
+
+  /** Deletes {@code topic} if it exists, and waits until the broker has applied that. */
+  public static void deleteTopic(KafkaCluster cluster, String topic) throws Exception {
+    try (Admin admin = cluster.createAdmin()) {
+      try {
+        admin.deleteTopics(List.of(topic)).all().get();
+      } catch (ExecutionException e) {
+        assertThat(e).hasCauseInstanceOf(UnknownTopicOrPartitionException.class);
+      }
+      waitUntil(topic + " is deleted", () -> !admin.listTopics().names().get().contains(topic));
+    }
+  }
+
+  /**
+   * Repeats {@code call} while a broker is slow, unreachable or not yet a leader, as an agent does.
+   * Every other failure is thrown at once.
+   */
+  public static <T> T callBrokers(BrokerCall<T> call) throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return call.getResult();
+      } catch (IOException e) {
+        boolean isTransient =
+            e.getClass() == IOException.class
+                && (e.getCause() instanceof RetriableException
+                    || UNAVAILABLE_BROKER.matcher(e.getMessage()).find());
+        if (!isTransient || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+          throw e;
+        }
+        Futures.sleepFor(Duration.ofMillis(25));
+      }
+    }
   }
 
   public static void waitUntil(String description, Callable<Boolean> condition) {

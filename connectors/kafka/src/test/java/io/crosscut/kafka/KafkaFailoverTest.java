@@ -54,6 +54,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -61,6 +62,7 @@ import org.junit.jupiter.api.io.TempDir;
  * them.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Timeout(600)
 class KafkaFailoverTest {
   @TempDir static Path clusterDirectory;
   private static KafkaCluster cluster;
@@ -100,7 +102,7 @@ class KafkaFailoverTest {
         waitUntil("each partition has records", () -> acknowledged.size() > 30);
         backup.seedSource();
         takeCompleteCuts(backup, topic, acknowledged);
-        SourceSnapshot snapshot = backup.getSource().openSnapshot();
+        SourceSnapshot snapshot = backup.callSource(backup.getSource()::openSnapshot);
 
         cluster.getBroker(0).getProcess().kill();
         takeCompleteCuts(backup, topic, acknowledged);
@@ -131,14 +133,12 @@ class KafkaFailoverTest {
     Map<String, String> settings =
         Map.of("min.insync.replicas", "1", "unclean.leader.election.enable", "true");
     waitUntil("all brokers are back", () -> isInSync(KafkaDependencies.COMMIT_TOKEN_TOPIC, 3));
-    try (Admin admin = cluster.createAdmin();
-        TestBackup backup = new TestBackup(directory, cluster, topic);
+    try (TestBackup backup = new TestBackup(directory, cluster, topic);
         Producer<String, String> producer = createProducer(cluster)) {
-      NewTopic definition = new NewTopic(topic, Map.of(0, List.of(0, 1))).configs(settings);
-      admin.createTopics(List.of(definition)).all().get();
+      cluster.createTopic(new NewTopic(topic, Map.of(0, List.of(0, 1))).configs(settings));
       sendValues(producer, topic, "replicated");
       backup.seedSource();
-      assertThat(backup.getSource().inspectServer())
+      assertThat(backup.callSource(backup.getSource()::inspectServer))
           .extracting(finding -> finding.severity() + " " + finding.subject())
           .containsExactly(
               "ERROR unclean.leader.election.enable of topic unclean",
@@ -190,7 +190,10 @@ class KafkaFailoverTest {
 
     takeCut(backup);
     assertThat(
-            backup.getSource().extendMarker(backup.getMarker(), List.of(kept, lost)).unverifiable())
+            backup
+                .callSource(
+                    () -> backup.getSource().extendMarker(backup.getMarker(), List.of(kept, lost)))
+                .unverifiable())
         .containsExactly(lost);
     backup.replaceAgent();
     takeCut(backup);
@@ -217,7 +220,7 @@ class KafkaFailoverTest {
       waitUntil(
           "the downgrade is a finding",
           () ->
-              backup.getSource().inspectServer().stream()
+              backup.callSource(backup.getSource()::inspectServer).stream()
                   .anyMatch(finding -> finding.subject().equals("transaction.version")));
       backup.seedSource();
       Marker start = backup.getMarker();
@@ -250,7 +253,7 @@ class KafkaFailoverTest {
       try (Producer<String, String> producer = createTransactionalProducer(cluster, context)) {
         sendTransfer(producer, "half committed", debits, credits);
         // The brokers now refuse the commit's control record in one partition.
-        KafkaClients.changeSetting(cluster, credits, "max.message.bytes", "1");
+        KafkaClients.refuseWrites(cluster, credits);
         producer.commitTransaction();
         assertThatThrownBy(backup::proposeMarker).hasMessageContaining("transaction version 1");
       }

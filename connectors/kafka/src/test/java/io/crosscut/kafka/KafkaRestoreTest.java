@@ -41,8 +41,10 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(600)
 class KafkaRestoreTest {
   private static final KafkaConfig.RestoreOptions RENUMBERING =
       new KafkaConfig.RestoreOptions(false, null, Map.of());
@@ -162,7 +164,7 @@ class KafkaRestoreTest {
     assertThat(readGroupOffset(destination, topic, topic)).isNull();
     try (KafkaSource restored = new KafkaSource(() -> table);
         Producer<String, String> producer = createProducer(destination)) {
-      assertThat(restored.inspectServer())
+      assertThat(KafkaClients.callBrokers(restored::inspectServer))
           .anyMatch(finding -> finding.subject().equals("crosscut-incomplete-restore-bus"));
       producer.send(new ProducerRecord<>(topic, 1, "key", "too early")).get();
 
@@ -175,7 +177,7 @@ class KafkaRestoreTest {
       waitUntil(
           "the restore is no longer marked",
           () ->
-              restored.inspectServer().stream()
+              KafkaClients.callBrokers(restored::inspectServer).stream()
                   .noneMatch(finding -> finding.severity() == ServerInspection.Severity.ERROR));
     }
   }
@@ -185,13 +187,11 @@ class KafkaRestoreTest {
     takeCutWithGaps();
     backup.restoreCut(null);
     KafkaConfig table = TestBackup.createConfig(destination, null);
-    try (Admin admin = destination.createAdmin()) {
-      deleteTopic(admin);
-      destination.createTopic(topic, 1, Map.of());
-      assertThatThrownBy(() -> backup.loadInto(table, backup))
-          .hasMessageContaining("a client has created topic " + topic);
-      deleteTopic(admin);
-    }
+    KafkaClients.deleteTopic(destination, topic);
+    destination.createTopic(topic, 1, Map.of());
+    assertThatThrownBy(() -> backup.loadInto(table, backup))
+        .hasMessageContaining("a client has created topic " + topic);
+    KafkaClients.deleteTopic(destination, topic);
 
     backup.loadInto(table, backup);
 
@@ -225,11 +225,6 @@ class KafkaRestoreTest {
     assertThatThrownBy(() -> backup.restoreCut(null))
         .isInstanceOf(UsageException.class)
         .hasMessageContaining("already has the topics [" + topic + "]");
-  }
-
-  private void deleteTopic(Admin admin) throws Exception {
-    admin.deleteTopics(List.of(topic)).all().get();
-    waitUntil("the topic is deleted", () -> !admin.listTopics().names().get().contains(topic));
   }
 
   /** Offsets 0 and 1 expire, 4 is a commit, 5 and 6 are aborted, and 8 is undecided. */

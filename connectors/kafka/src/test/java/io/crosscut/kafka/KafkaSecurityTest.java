@@ -30,11 +30,13 @@ import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses the listener with TLS, SASL and ACLs. */
+@Timeout(600)
 class KafkaSecurityTest {
   @TempDir Path directory;
 
@@ -100,7 +102,8 @@ class KafkaSecurityTest {
               "Read on topic __consumer_offsets",
               "Read on topic crosscut-commit-tokens",
               "Describe on transactional ids");
-      assertThatThrownBy(source::openSnapshot).hasMessageContaining("TOPIC_AUTHORIZATION_FAILED");
+      assertThatThrownBy(() -> KafkaClients.callBrokers(source::openSnapshot))
+          .hasMessageContaining("TOPIC_AUTHORIZATION_FAILED");
     }
   }
 
@@ -121,7 +124,7 @@ class KafkaSecurityTest {
             "9000000");
 
     try (TestBackup backup = new TestBackup(directory, cluster, topic, "absent")) {
-      assertThat(backup.getSource().inspectServer())
+      assertThat(backup.callSource(backup.getSource()::inspectServer))
           .extracting(finding -> finding.severity() + " " + finding.subject().replace(topic, "T"))
           .containsExactlyInAnyOrder(
               "ERROR max_partitions",
@@ -150,7 +153,7 @@ class KafkaSecurityTest {
   }
 
   private static List<String> listErrors(KafkaSource source) throws IOException {
-    return source.inspectServer().stream()
+    return KafkaClients.callBrokers(source::inspectServer).stream()
         .filter(finding -> finding.severity() == ServerInspection.Severity.ERROR)
         .map(ServerInspection.Finding::subject)
         .toList();

@@ -60,10 +60,12 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Timeout(600)
 class KafkaSourceTest {
   private static final ExternalDependency ROW = new PositionDependency(42, 1, 1000);
 
@@ -135,12 +137,14 @@ class KafkaSourceTest {
     sendValues(producer, topic, "a", "b", "c");
     for (long offset : List.of(2L, 1L)) {
       commitOffset(cluster, topic, topic, offset);
-      Position observedEnds = backup.getSource().observeEnds();
+      Position observedEnds = backup.callSource(backup.getSource()::observeEnds);
       // Another source can have proposed its marker before this commit's effects.
       commitOffset(cluster, topic, topic, 3);
       backup.replaceAgent();
 
-      backup.shipCut(backup.getSource().includeObservedEnds(backup.proposeMarker(), observedEnds));
+      Marker proposed = backup.proposeMarker();
+      backup.shipCut(
+          backup.callSource(() -> backup.getSource().includeObservedEnds(proposed, observedEnds)));
 
       assertThat(getGroupOffset(backup, topic, topic)).isEqualTo(offset);
     }
@@ -262,7 +266,8 @@ class KafkaSourceTest {
             new CutState(state.clusterId(), state.topics(), partitions, state.offsetsLogs()),
             proposed.positions().size());
 
-    MarkerExtension extension = backup.getSource().extendMarker(afterLoss, lost);
+    MarkerExtension extension =
+        backup.callSource(() -> backup.getSource().extendMarker(afterLoss, lost));
 
     assertThat(Stream.concat(extension.missing().stream(), extension.unverifiable().stream()))
         .as("dependencies that are missing or untracked")
@@ -307,14 +312,14 @@ class KafkaSourceTest {
     }
     backup.takeCut();
     assertThat(listValues(backup, topic)).hasSize(120_000).endsWith("119999");
-    ByteBuffer first = readDelta(start, backup.getMarker());
+    ByteBuffer first = backup.callSource(() -> readDelta(start, backup.getMarker()));
     sendValues(producer, topic, "after the marker");
     commitOffset(cluster, topic, topic, 5);
     changeSetting(cluster, topic, "retention.ms", "123456789");
 
     backup.replaceAgent();
 
-    assertThat(readDelta(start, backup.getMarker())).isEqualTo(first);
+    assertThat(backup.callSource(() -> readDelta(start, backup.getMarker()))).isEqualTo(first);
   }
 
   @Test
@@ -338,7 +343,7 @@ class KafkaSourceTest {
   @Test
   void seedingSkipsWhatExpiresMeanwhile() throws Exception {
     sendValues(producer, topic, "expired", "kept");
-    SourceSnapshot snapshot = backup.getSource().openSnapshot();
+    SourceSnapshot snapshot = backup.callSource(backup.getSource()::openSnapshot);
     deleteRecords(cluster, topic, 1);
     sendValues(producer, topic, "after the snapshot");
 
@@ -374,8 +379,11 @@ class KafkaSourceTest {
     assertThat(readValues(SharedClusters.getDestination(), topic))
         .isSubsetOf(before)
         .containsAll(after);
-    assertThat(readSetting(SharedClusters.getDestination(), topic, "cleanup.policy"))
-        .isEqualTo("compact");
+    waitUntil(
+        "the settings are applied",
+        () ->
+            readSetting(SharedClusters.getDestination(), topic, "cleanup.policy")
+                .equals("compact"));
   }
 
   @Test
@@ -388,9 +396,7 @@ class KafkaSourceTest {
 
   @Test
   void recreatedTopicAndAnotherClusterHaveDiverged() throws Exception {
-    try (Admin admin = cluster.createAdmin()) {
-      admin.deleteTopics(List.of(topic)).all().get();
-    }
+    KafkaClients.deleteTopic(cluster, topic);
     cluster.createTopic(topic, 1, Map.of());
     sendValues(producer, topic, "new history");
     assertThatThrownBy(backup::proposeMarker)
@@ -423,7 +429,7 @@ class KafkaSourceTest {
 
     backup.getSource().reconnect();
 
-    assertThatThrownBy(() -> backup.getSource().placeMarkers(2, 2, marker))
+    assertThatThrownBy(() -> backup.callSource(() -> backup.getSource().placeMarkers(2, 2, marker)))
         .isInstanceOf(SourceDivergedException.class)
         .hasMessageContaining("has another record at offset 0");
   }

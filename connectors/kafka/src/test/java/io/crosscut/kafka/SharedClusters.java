@@ -51,6 +51,8 @@ public final class SharedClusters {
 
   private static KafkaCluster startCluster(String name, Map<String, String> settings)
       throws IOException {
+    // No test restarts these brokers, so a fencing could only follow a lack of CPU time.
+    settings.put("broker.session.timeout.ms", "300000");
     return KafkaCluster.startCluster(DIRECTORY.resolve(name), 1, settings);
   }
 

@@ -1,5 +1,7 @@
 package io.crosscut.kafka;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import io.crosscut.connector.external.CutClosure;
 import io.crosscut.connector.external.DependencyCursor;
 import io.crosscut.connector.external.DependencySink;
@@ -12,6 +14,7 @@ import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.kafka.restore.KafkaRestore;
 import io.crosscut.kafka.source.KafkaSource;
 import io.crosscut.kafkaclient.KafkaDependencies;
 import io.crosscut.platform.system.SystemDisk;
@@ -28,7 +31,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import org.apache.kafka.clients.admin.Admin;
 
 /** Calls a source as an agent does, and applies its records to a restore's staging store. */
 public final class TestBackup implements StagedSource, Closeable {
@@ -56,6 +58,7 @@ public final class TestBackup implements StagedSource, Closeable {
   private KafkaSource source;
   private SourceCursor cursor;
   private Marker marker;
+  private boolean hasLoaded;
   private Instant cutEndTime = Instant.now();
 
   public TestBackup(Path directory, KafkaCluster cluster, String... topics) {
@@ -78,6 +81,21 @@ public final class TestBackup implements StagedSource, Closeable {
     return source;
   }
 
+  /**
+   * Calls the source, and like an agent reconnects and repeats a call that a broker has delayed.
+   */
+  public <T> T callSource(KafkaClients.BrokerCall<T> call) throws IOException {
+    return KafkaClients.callBrokers(
+        () -> {
+          try {
+            return call.getResult();
+          } catch (IOException e) {
+            source.reconnect();
+            throw e;
+          }
+        });
+  }
+
   public Marker getMarker() {
     return marker;
   }
@@ -94,12 +112,16 @@ public final class TestBackup implements StagedSource, Closeable {
   public void replaceAgent() throws IOException {
     source.close();
     source = new KafkaSource(() -> config);
-    source.verifyMarker(marker);
-    cursor = source.openCursor(marker);
+    cursor =
+        callSource(
+            () -> {
+              source.verifyMarker(marker);
+              return source.openCursor(marker);
+            });
   }
 
   public void seedSource() throws IOException {
-    readSnapshot(source.openSnapshot());
+    readSnapshot(callSource(source::openSnapshot));
   }
 
   public void readSnapshot(SourceSnapshot opened) throws IOException {
@@ -114,13 +136,18 @@ public final class TestBackup implements StagedSource, Closeable {
   }
 
   public Marker proposeMarker() throws IOException {
-    return source.placeMarkers(marker.epoch() + 1, marker.epoch() + 1, marker).getFirst();
+    return callSource(() -> source.placeMarkers(marker.epoch() + 1, marker.epoch() + 1, marker))
+        .getFirst();
   }
 
   /** Ships what the open epoch has, and then the rest of a new proposal. */
   public void takeCut() throws IOException {
     try (SourceWriter.Batch batch = staging.openSource(getTopology()).createBatch()) {
-      cursor.readOpenEpoch(marker.epoch() + 1, MAX_BYTES, batch);
+      callSource(
+          () -> {
+            cursor.readOpenEpoch(marker.epoch() + 1, MAX_BYTES, batch);
+            return null;
+          });
       batch.commitRecords(new byte[0]);
     }
     shipCut(proposeMarker());
@@ -128,7 +155,7 @@ public final class TestBackup implements StagedSource, Closeable {
 
   public void shipCut(Marker end) throws IOException {
     try (SourceWriter.Batch batch = staging.openSource(getTopology()).createBatch()) {
-      while (!cursor.readToMarker(end, MAX_BYTES, batch)) {}
+      while (!callSource(() -> cursor.readToMarker(end, MAX_BYTES, batch))) {}
       batch.commitRecords(new byte[0]);
     }
     marker = end;
@@ -137,16 +164,22 @@ public final class TestBackup implements StagedSource, Closeable {
   /** Extends {@code proposed} in a source that has not made that proposal. */
   public CutClosure.MarkerExtension extendMarker(Marker proposed, List<ExternalDependency> required)
       throws IOException {
-    try (KafkaSource other = new KafkaSource(() -> config)) {
-      return other.extendMarker(proposed, required);
-    }
+    return KafkaClients.callBrokers(
+        () -> {
+          try (KafkaSource other = new KafkaSource(() -> config)) {
+            return other.extendMarker(proposed, required);
+          }
+        });
   }
 
   public Tokens readTokens(Marker start, Marker end) throws IOException {
-    Tokens tokens = new Tokens();
-    DependencyCursor reader = source.openDependencyCursor(start, end);
-    while (!reader.readDependencies(MAX_BYTES, tokens)) {}
-    return tokens;
+    return callSource(
+        () -> {
+          Tokens tokens = new Tokens();
+          DependencyCursor reader = source.openDependencyCursor(start, end);
+          while (!reader.readDependencies(MAX_BYTES, tokens)) {}
+          return tokens;
+        });
   }
 
   /** Loads the last cut into the shared destination, and returns the warnings. */
@@ -163,24 +196,22 @@ public final class TestBackup implements StagedSource, Closeable {
   public List<String> loadInto(KafkaConfig destination, StagedSource data) throws IOException {
     Path stateDirectory = directory.resolve("bus.load");
     KafkaConnector connector = new KafkaConnector();
-    connector.validateDestination(
-        destination,
-        ClusterConfig.createWithDefaults(
-            UUID.randomUUID(), List.of(), List.of(), List.of(config), List.of()),
-        stateDirectory);
+    hasLoaded = true;
+    KafkaClients.callBrokers(
+        () -> {
+          connector.validateDestination(
+              destination,
+              ClusterConfig.createWithDefaults(
+                  UUID.randomUUID(), List.of(), List.of(), List.of(config), List.of()),
+              stateDirectory);
+          return null;
+        });
     return connector.loadSource(data, destination, Files.createDirectories(stateDirectory));
   }
 
   /** Every cut has the topic of commit tokens, so an earlier test has restored it too. */
   public static void deleteSharedTopic() throws Exception {
-    String topic = KafkaDependencies.COMMIT_TOKEN_TOPIC;
-    try (Admin admin = SharedClusters.getDestination().createAdmin()) {
-      if (admin.listTopics().names().get().contains(topic)) {
-        admin.deleteTopics(List.of(topic)).all().get();
-        KafkaClients.waitUntil(
-            topic + " is deleted", () -> !admin.listTopics().names().get().contains(topic));
-      }
-    }
+    KafkaClients.deleteTopic(SharedClusters.getDestination(), KafkaDependencies.COMMIT_TOKEN_TOPIC);
   }
 
   @Override
@@ -207,5 +238,11 @@ public final class TestBackup implements StagedSource, Closeable {
   public void close() {
     source.close();
     staging.close();
+    if (hasLoaded) {
+      // After a failed load, this topic would make the destination refuse the next test's.
+      String topic = KafkaRestore.getIncompleteTopic(config.name());
+      assertThatCode(() -> KafkaClients.deleteTopic(SharedClusters.getDestination(), topic))
+          .doesNotThrowAnyException();
+    }
   }
 }

@@ -1,6 +1,5 @@
 package io.crosscut.kafka;
 
-import static io.crosscut.kafka.KafkaClients.changeSetting;
 import static io.crosscut.kafka.KafkaClients.createProducer;
 import static io.crosscut.kafka.KafkaClients.createSettings;
 import static io.crosscut.kafka.KafkaClients.createTopic;
@@ -46,8 +45,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(600)
 class TransactionCutTest {
   @TempDir Path directory;
   private final DependencyContext context = new DependencyContext();
@@ -98,8 +99,8 @@ class TransactionCutTest {
       Marker beforeCredit = backup.proposeMarker();
       sendValues(producer, credits, "1");
       // The brokers now refuse the coordinator's control records.
-      changeSetting(cluster, debits, "max.message.bytes", "1");
-      changeSetting(cluster, credits, "max.message.bytes", "1");
+      KafkaClients.refuseWrites(cluster, debits);
+      KafkaClients.refuseWrites(cluster, credits);
       producer.commitTransaction();
       assertThat(readValues(cluster, debits, "isolation.level", "read_committed")).isEmpty();
 

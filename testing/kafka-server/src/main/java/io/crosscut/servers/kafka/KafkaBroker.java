@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.platform.Address;
 import io.crosscut.servers.Commands;
 import io.crosscut.servers.ServerProcess;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.Writer;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +20,11 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KafkaBroker {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final int METADATA_TIMEOUT_MS = 5000;
 
   private final int nodeId;
   private final Address address;
@@ -92,6 +102,26 @@ public final class KafkaBroker {
                   admin.describeCluster().nodes().get(1, TimeUnit.SECONDS).stream()
                       .anyMatch(node -> node.id() == nodeId),
               START_TIMEOUT);
+    }
+  }
+
+  /** Asks this broker itself; an {@link Admin} would choose any. */
+  boolean hasTopic(String name) {
+    MetadataRequest request = new MetadataRequest.Builder(List.of(name), false).build();
+    RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "test", 0);
+    byte[] bytes = Utils.toArray(request.serializeWithHeader(header));
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout(METADATA_TIMEOUT_MS);
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.writeInt(bytes.length);
+      output.write(bytes);
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      ByteBuffer response = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+      return ((MetadataResponse) AbstractResponse.parseResponse(response, header))
+          .errors()
+          .isEmpty();
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -22,7 +22,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * Unmodified KRaft brokers on loopback addresses, each in its own process. Topics get a replica on
@@ -118,33 +117,37 @@ public final class KafkaCluster implements ServerGroup, Closeable {
     return Admin.create(Map.of("bootstrap.servers", getBootstrapServers()));
   }
 
-  /** Creates a topic, and waits until each of its partitions has a leader that serves it. */
+  /** Creates a topic with a replica on every broker, like {@link #createTopic(NewTopic)}. */
   public void createTopic(String name, int partitionCount, Map<String, String> settings)
       throws IOException {
-    Map<TopicPartition, OffsetSpec> partitions =
-        IntStream.range(0, partitionCount)
-            .boxed()
-            .collect(
-                Collectors.toMap(
-                    index -> new TopicPartition(name, index), _ -> OffsetSpec.latest()));
+    createTopic(new NewTopic(name, partitionCount, (short) brokers.size()).configs(settings));
+  }
+
+  /**
+   * Creates a topic, and waits until every unfenced broker knows it, and each of its partitions has
+   * a leader that serves it.
+   */
+  public void createTopic(NewTopic topic) throws IOException {
+    String name = topic.name();
     long deadlineNanos = System.nanoTime() + TOPIC_TIMEOUT.toNanos();
     try (Admin admin = createAdmin()) {
-      NewTopic topic = new NewTopic(name, partitionCount, (short) brokers.size());
-      admin.createTopics(List.of(topic.configs(settings))).all().get();
-      while (true) {
-        try {
-          // The client logs an error if listOffsets asks a broker that lacks the topic.
-          admin.describeTopics(List.of(name)).allTopicNames().get();
-          admin.listOffsets(partitions).all().get();
-          return;
-        } catch (ExecutionException e) {
-          if (!(e.getCause() instanceof UnknownTopicOrPartitionException)
-              || System.nanoTime() - deadlineNanos > 0) {
-            throw e;
-          }
-          Thread.sleep(10);
+      int partitionCount = admin.createTopics(List.of(topic)).numPartitions(name).get();
+      while (!admin.describeCluster().nodes().get().stream()
+          .allMatch(node -> brokers.get(node.id()).hasTopic(name))) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IOException("a broker lacks topic " + name + " after " + TOPIC_TIMEOUT);
         }
+        Thread.sleep(10);
       }
+      admin
+          .listOffsets(
+              IntStream.range(0, partitionCount)
+                  .boxed()
+                  .collect(
+                      Collectors.toMap(
+                          index -> new TopicPartition(name, index), _ -> OffsetSpec.latest())))
+          .all()
+          .get();
     } catch (ExecutionException e) {
       throw new IOException("cannot create topic " + name, e.getCause());
     } catch (InterruptedException e) {
