@@ -102,4 +102,4 @@ Three producers that commit without a pause on three brokers pass `KafkaFailover
 ## A commit that overtook its token
 
 One run of `commitDependsOnWhatFollowedTheLastSend` on a loaded machine found no token record after a successful commit, and took 121 s, which is `delivery.timeout.ms`. The likely cause is in the client library: `Sender` evaluates
-`accumulator.hasIncomplete()` before it calls `nextRequest`, so a `send` and a commit between the two let EndTxn go first. The wrapper now flushes the token record before it commits. The race was not reproduced.
+`accumulator.hasIncomplete()` before it calls `nextRequest`, so a `send` and a commit between the two let EndTxn go first. The wrapper now flushes the token record before it commits. `CommitTokenOrderTest` forces the race.

@@ -51,7 +51,7 @@ The `connectors` job failed once on another machine, and the end of that log did
 
 The job then failed in one of seven runs here: after a broker's restart, a restore read a high watermark of 2 although three offsets had been acknowledged. KIP-207 should refuse that request, but the bytecode of
 `Partition.fetchOffsetForTimestamp` in Kafka 4.4 reads the offset first, and the high watermark again for that check. The watermark can advance between the two. `ClusterClient.readOffsets` now discards
-each leader's first answer, for backups too. That cause is inferred: no test forces the race, and the failure on the other machine may have been another.
+each leader's first answer, for backups too. That cause is inferred; `LeaderChangeTest` scripts the stale answer. The failure on the other machine may have been another.
 
 `S3ServerTest` failed in the next run. A node of MinIO serves once it reaches a quorum, and connects to a late drive only about 13 s later, which happened in 6 of 20 starts. The start now waits until each node writes to all drives.
 

@@ -9,12 +9,16 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -49,9 +53,14 @@ public final class BrokerConnections implements Closeable {
   /** How often a call without an answer checks whether the cluster has given up its broker. */
   private static final Duration FENCING_CHECK_INTERVAL = Duration.ofMillis(200);
 
+  private static final Duration BOOTSTRAP_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int BOOTSTRAP_POLL_TIMEOUT_MS = 10_000;
+
+  private final List<MetadataResponse> polledResponses = new ArrayList<>();
   private final List<Node> bootstrapNodes = new ArrayList<>();
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
+  private long polledAtNanos = System.nanoTime();
 
   BrokerConnections(KafkaConfig config) throws IOException {
     client = ClientSettings.createClient(config, this::createNetworkClient);
@@ -69,6 +78,54 @@ public final class BrokerConnections implements Closeable {
   MetadataResponse readMetadata(MetadataRequest.Builder request, Duration timeout)
       throws IOException {
     return sendToAny(createCalls(bootstrapNodes, request), MetadataResponse.class, timeout);
+  }
+
+  /** Returns the answer of each of {@code brokers}, and adds the others to {@code failures}. */
+  Map<Node, MetadataResponse> readEachMetadata(
+      Collection<Node> brokers,
+      MetadataRequest.Builder request,
+      Duration timeout,
+      Map<Node, String> failures)
+      throws IOException {
+    List<Call> calls = createCalls(brokers, request);
+    Exchange exchange = new Exchange(calls, timeout);
+    exchange.runUntil(exchange.pendingIndexes::isEmpty);
+    failures.putAll(exchange.failures);
+    Map<Node, MetadataResponse> responses = new HashMap<>();
+    exchange.responses.forEach(
+        (index, response) -> responses.put(calls.get(index).broker, (MetadataResponse) response));
+    return responses;
+  }
+
+  /**
+   * Returns the bootstrap servers' answers to the previous call, and periodically asks them again.
+   * It never waits, because any of them may be down; the answers arrive during other calls.
+   */
+  List<MetadataResponse> pollBootstrapServers(MetadataRequest.Builder request) {
+    if (System.nanoTime() - polledAtNanos > BOOTSTRAP_POLL_INTERVAL.toNanos()) {
+      polledAtNanos = System.nanoTime();
+      long nowMs = Time.SYSTEM.milliseconds();
+      for (Node node : bootstrapNodes) {
+        if (client.ready(node, nowMs) && !client.hasInFlightRequests(node.idString())) {
+          client.send(
+              client.newClientRequest(
+                  node.idString(),
+                  request,
+                  nowMs,
+                  /* expectResponse= */ true,
+                  BOOTSTRAP_POLL_TIMEOUT_MS,
+                  response -> {
+                    if (response.responseBody() instanceof MetadataResponse metadata) {
+                      polledResponses.add(metadata);
+                    }
+                  }),
+              nowMs);
+        }
+      }
+    }
+    List<MetadataResponse> responses = List.copyOf(polledResponses);
+    polledResponses.clear();
+    return responses;
   }
 
   /** Sends all {@code calls} concurrently, and returns their responses in the same order. */
@@ -132,7 +189,7 @@ public final class BrokerConnections implements Closeable {
     private final Set<Integer> unsentIndexes = new TreeSet<>();
     private final Set<Integer> pendingIndexes = new TreeSet<>();
     private final SortedMap<Integer, AbstractResponse> responses = new TreeMap<>();
-    private final List<String> failures = new ArrayList<>();
+    private final Map<Node, String> failures = new LinkedHashMap<>();
     private long checkedAtNanos = startNanos;
 
     Exchange(List<Call> calls, Duration timeout) {
@@ -143,11 +200,20 @@ public final class BrokerConnections implements Closeable {
     }
 
     List<AbstractResponse> awaitResponses(int requiredCount) throws IOException {
+      runUntil(
+          () ->
+              responses.size() >= requiredCount
+                  || responses.size() + pendingIndexes.size() < requiredCount);
+      if (responses.size() < requiredCount) {
+        throw new IOException(String.join("; ", failures.values()));
+      }
+      return List.copyOf(responses.values());
+    }
+
+    void runUntil(BooleanSupplier isFinished) throws InterruptedIOException {
       try {
-        while (responses.size() < requiredCount) {
-          if (responses.size() + pendingIndexes.size() < requiredCount) {
-            throw new IOException(String.join("; ", failures));
-          } else if (Thread.currentThread().isInterrupted()) {
+        while (!isFinished.getAsBoolean()) {
+          if (Thread.currentThread().isInterrupted()) {
             throw Futures.convertInterruption();
           } else if (System.nanoTime() - startNanos > timeout.toNanos()) {
             String problem = "did not answer within " + timeout.toMillis() + " ms";
@@ -159,7 +225,6 @@ public final class BrokerConnections implements Closeable {
             advanceCalls();
           }
         }
-        return List.copyOf(responses.values());
       } finally {
         for (int index = 0; index < calls.size(); index++) {
           if (!responses.containsKey(index)) {
@@ -239,7 +304,7 @@ public final class BrokerConnections implements Closeable {
       Node broker = calls.get(index).broker;
       unsentIndexes.remove(index);
       pendingIndexes.remove(index);
-      failures.add("broker " + broker.host() + ":" + broker.port() + " " + problem);
+      failures.put(broker, "broker " + broker.host() + ":" + broker.port() + " " + problem);
     }
   }
 }

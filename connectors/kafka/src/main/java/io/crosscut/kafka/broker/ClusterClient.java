@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.kafka.common.IsolationLevel;
@@ -98,28 +100,44 @@ public final class ClusterClient implements Closeable {
   }
 
   /**
-   * Asks every leader about {@code topics}. After a failure, it first asks any bootstrap server.
+   * Reads the leaders of {@code topics}, and proves that each still led when this call began. A
+   * deposed leader can answer every request, but its successor was one of its in-sync replicas, and
+   * a broker reports a leader epoch before it acts in it. So all of those must answer. After a
+   * failure, this first asks any bootstrap server.
    */
   public ClusterLayout refreshLayout(Collection<String> topics) throws IOException {
     MetadataRequest.Builder request =
         new MetadataRequest.Builder(List.copyOf(topics), /* allowAutoTopicCreation= */ false);
     ClusterLayout known = layout;
     layout = null;
-    if (known == null || known.listLeaderBrokers().isEmpty()) {
+    if (known == null || known.listInSyncBrokers().isEmpty()) {
       known =
           ClusterLayout.mergeResponses(
-              List.of(connections.readMetadata(request, BOOTSTRAP_TIMEOUT)));
+              Map.of(Node.noNode(), connections.readMetadata(request, BOOTSTRAP_TIMEOUT)));
     }
-    List<Node> leaders = known.listLeaderBrokers();
-    layout =
-        leaders.isEmpty()
-            ? known
-            : ClusterLayout.mergeResponses(
-                connections.sendToAll(
-                    BrokerConnections.createCalls(leaders, request),
-                    MetadataResponse.class,
-                    REQUEST_TIMEOUT));
-    return layout;
+    Set<Node> unasked = known.listInSyncBrokers();
+    // An eligible leader replica (KIP-966) or an unclean election can give another successor.
+    for (MetadataResponse response : connections.pollBootstrapServers(request)) {
+      ClusterLayout polled = ClusterLayout.mergeResponses(Map.of(Node.noNode(), response));
+      if (polled.clusterId().equals(known.clusterId()) && polled.hasChangeAfter(known)) {
+        unasked.addAll(polled.listInSyncBrokers());
+      }
+    }
+    Map<Node, MetadataResponse> responses = new HashMap<>();
+    Map<Node, String> failures = new HashMap<>();
+    while (!unasked.isEmpty()) {
+      responses.putAll(connections.readEachMetadata(unasked, request, REQUEST_TIMEOUT, failures));
+      if (!responses.isEmpty()) {
+        known = ClusterLayout.mergeResponses(responses);
+      }
+      unasked = known.listInSyncBrokers();
+      unasked.removeAll(responses.keySet());
+      if (responses.isEmpty() || !Collections.disjoint(unasked, failures.keySet())) {
+        throw new IOException(String.join("; ", failures.values()));
+      }
+    }
+    layout = known;
+    return known;
   }
 
   public Map<PartitionId, Long> readOffsets(Collection<PartitionId> partitions, OffsetKind kind)

@@ -6,11 +6,14 @@ import io.crosscut.kafka.cut.PartitionId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -28,18 +31,24 @@ public record ClusterLayout(
     }
   }
 
-  /** The leader of a partition. {@code brokerId} is -1 if there is none. */
-  public record Leader(int brokerId, int epoch, int replicaCount) {}
+  /**
+   * The leader of a partition. {@code brokerId} is -1 if there is none.
+   *
+   * @param inSyncIds the brokers among which a clean election chooses the next leader
+   */
+  public record Leader(int brokerId, int epoch, int replicaCount, Set<Integer> inSyncIds) {}
 
   /**
    * Takes each partition's leader with the highest epoch. So a leader that is cut off from the
-   * controller, and still reports itself, is overruled by any other broker.
+   * controller, and still reports itself, is overruled by any other broker. Within one epoch, the
+   * leader's own response has the in-sync replicas.
    */
-  static ClusterLayout mergeResponses(List<MetadataResponse> responses) throws IOException {
-    String clusterId = responses.getFirst().clusterId();
+  static ClusterLayout mergeResponses(Map<Node, MetadataResponse> responses) throws IOException {
+    String clusterId = responses.values().iterator().next().clusterId();
     Map<Integer, Node> brokers = new HashMap<>();
     SortedMap<String, Topic> topics = new TreeMap<>();
-    for (MetadataResponse response : responses) {
+    for (Map.Entry<Node, MetadataResponse> entry : responses.entrySet()) {
+      MetadataResponse response = entry.getValue();
       if (!clusterId.equals(response.clusterId())) {
         throw new IOException(
             "the brokers belong to the clusters " + clusterId + " and " + response.clusterId());
@@ -52,12 +61,25 @@ public record ClusterLayout(
         ClusterClient.requireSuccess(topic.errorCode(), "describe topic", topic.name());
         Topic merged =
             topics.computeIfAbsent(topic.name(), _ -> new Topic(topic.topicId(), new TreeMap<>()));
+        if (!merged.id.equals(topic.topicId())) {
+          // The epochs of two topics do not show which is the newer one.
+          throw new IOException(
+              "the brokers report the ids %s and %s for topic %s"
+                  .formatted(merged.id, topic.topicId(), topic.name()));
+        }
         for (MetadataResponseData.MetadataResponsePartition partition : topic.partitions()) {
+          boolean isOwn = partition.leaderId() == entry.getKey().id();
           merged.leaders.merge(
               partition.partitionIndex(),
               new Leader(
-                  partition.leaderId(), partition.leaderEpoch(), partition.replicaNodes().size()),
-              (first, second) -> second.epoch > first.epoch ? second : first);
+                  partition.leaderId(),
+                  partition.leaderEpoch(),
+                  partition.replicaNodes().size(),
+                  Set.copyOf(partition.isrNodes())),
+              (first, second) ->
+                  second.epoch > first.epoch || (second.epoch == first.epoch && isOwn)
+                      ? second
+                      : first);
         }
       }
     }
@@ -92,12 +114,29 @@ public record ClusterLayout(
     return requireNonNull(brokersById.get(getLeader(partition).brokerId));
   }
 
-  /** Returns the brokers that lead a partition. */
-  List<Node> listLeaderBrokers() {
+  /** Returns the unfenced brokers that lead a partition, or are in sync with its leader. */
+  Set<Node> listInSyncBrokers() {
     return topics.values().stream()
         .flatMap(topic -> topic.leaders.values().stream())
-        .flatMap(leader -> Stream.ofNullable(brokersById.get(leader.brokerId)))
-        .distinct()
-        .toList();
+        .flatMap(leader -> Stream.concat(Stream.of(leader.brokerId), leader.inSyncIds.stream()))
+        .flatMap(brokerId -> Stream.ofNullable(brokersById.get(brokerId)))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Returns whether it has a topic, a partition or a leader epoch that {@code other} lacks. */
+  boolean hasChangeAfter(ClusterLayout other) {
+    for (Map.Entry<String, Topic> topic : topics.entrySet()) {
+      Topic otherTopic = other.topics.get(topic.getKey());
+      if (otherTopic == null || !otherTopic.id.equals(topic.getValue().id)) {
+        return true;
+      }
+      for (Map.Entry<Integer, Leader> leader : topic.getValue().leaders.entrySet()) {
+        Leader otherLeader = otherTopic.leaders.get(leader.getKey());
+        if (otherLeader == null || otherLeader.epoch < leader.getValue().epoch) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 }

@@ -1,0 +1,131 @@
+package io.crosscut.kafka.broker;
+
+import static io.crosscut.kafka.KafkaClients.callBrokers;
+import static io.crosscut.kafka.KafkaClients.waitUntil;
+import static io.crosscut.kafka.broker.FakeBroker.PARTITION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.kafka.broker.ClusterClient.OffsetKind;
+import io.crosscut.kafka.cut.LogPrefix;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The first broker leads with 100 records, and is the only bootstrap server. */
+@Timeout(300)
+class LeaderChangeTest {
+  private FakeBroker first;
+  private FakeBroker second;
+  private FakeBroker third;
+  private ClusterClient client;
+
+  @BeforeEach
+  void startBrokers() throws IOException {
+    first = new FakeBroker(0);
+    second = new FakeBroker(1);
+    third = new FakeBroker(2);
+    List.of(first, second, third).forEach(broker -> broker.setView(0, first, second, third));
+    first.highWatermark = () -> 100;
+    second.highWatermark = () -> 200;
+    third.highWatermark = () -> 300;
+    client = FakeBroker.createClient(first);
+    assertThat(readEndOffset()).isEqualTo(100);
+  }
+
+  @AfterEach
+  void stopBrokers() throws IOException {
+    client.close();
+    for (FakeBroker broker : List.of(first, second, third)) {
+      broker.close();
+    }
+  }
+
+  @Test
+  void deposedLeaderIsOverruledByItsSuccessorAlone() throws IOException {
+    second.setView(1, second);
+
+    assertThat(readEndOffset()).isEqualTo(200);
+  }
+
+  @Test
+  void successorIsConfirmedByItsOwnReplicas() throws IOException {
+    first.setView(0, first, second);
+    assertThat(readEndOffset()).isEqualTo(100);
+    second.setView(1, second, third);
+    third.setView(2, third);
+
+    assertThat(readEndOffset()).isEqualTo(300);
+  }
+
+  @Test
+  void endIsUnknownUntilEachPossibleSuccessorHasAnswered() throws IOException {
+    third.isDown = true;
+    assertThatThrownBy(this::readEndOffset).hasMessageContaining("closed the connection");
+
+    // The second broker has not yet heard of this.
+    first.setView(0, first, second);
+    assertThat(readEndOffset()).isEqualTo(100);
+  }
+
+  @Test
+  void successorThatWasNotInSyncIsFoundAmongTheBootstrapServers() throws IOException {
+    client.close();
+    client = FakeBroker.createClient(first, second);
+    List.of(first, second).forEach(broker -> broker.setView(0, first));
+    assertThat(readEndOffset()).isEqualTo(100);
+
+    second.setView(1, second);
+
+    waitUntil("the successor's end is read", () -> readEndOffset() == 200);
+  }
+
+  @Test
+  void deposedLeaderOfADeletedTopicIsNotRead() {
+    second.topicId = new Uuid(3, 4);
+    second.setView(0, second);
+
+    assertThatThrownBy(this::readEndOffset).hasMessageContaining("the brokers report the ids");
+  }
+
+  /** A broker reads its high watermark, and then checks on a newer value that it has caught up. */
+  @Test
+  void firstEndOfANewLeaderIsDiscarded() throws IOException {
+    AtomicLong highWatermark = new AtomicLong(99);
+    second.highWatermark = () -> highWatermark.getAndSet(100);
+    second.fetchHandler =
+        _ ->
+            second.createFetchResponse(
+                new FetchResponseData.PartitionData()
+                    .setHighWatermark(highWatermark.get())
+                    .setRecords(MemoryRecords.EMPTY));
+    List.of(first, second, third).forEach(broker -> broker.setView(1, second, third));
+    assertThat(readEndOffset()).isEqualTo(100);
+
+    highWatermark.set(99);
+    List.of(first, second, third).forEach(broker -> broker.setView(3, second, third));
+    LogReader.LogBounds bounds =
+        callBrokers(
+            () -> {
+              var _ = client.refreshLayout(List.of(PARTITION.topic()));
+              return new LogReader(client).fetchBounds(Map.of(PARTITION, LogPrefix.createAt(99)));
+            });
+    assertThat(bounds.highWatermarks()).containsEntry(PARTITION, 100L);
+  }
+
+  private long readEndOffset() throws IOException {
+    return callBrokers(
+        () -> {
+          var _ = client.refreshLayout(List.of(PARTITION.topic()));
+          return client.readOffset(PARTITION, OffsetKind.HIGH_WATERMARK);
+        });
+  }
+}
