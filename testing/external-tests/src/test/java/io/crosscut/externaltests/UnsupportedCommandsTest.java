@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,7 +33,34 @@ class UnsupportedCommandsTest {
       ports = { bus = 3, coordinator-0 = 4, coordinator-1 = 5, coordinator-2 = 6 }
       """;
 
+  private static final String STANDIN_TABLES =
+      """
+
+      [[standin]]
+      name = "queue-0"
+      service = "queue"
+      address = "127.0.0.1:7"
+      data_directory = "data/queue-0"
+      streams = ["queue/settlement/0"]
+
+      [[agent]]
+      name = "agent-queue-0"
+      source = "queue-0"
+      data_directory = "data/agent-queue-0"
+      """;
+
   @TempDir Path directory;
+
+  /** No coordinator runs, so a command that contacts one first ends with its timeout. */
+  @Test
+  void topologyApplyRefusesAMixedClusterBeforeItsCommit() throws IOException {
+    try (BackupCluster backup = new BackupCluster(directory, SOURCE_TABLE, "bus")) {
+      Files.writeString(directory.resolve("crosscut.toml"), STANDIN_TABLES, APPEND);
+
+      assertThatThrownBy(() -> backup.runCommand("topology", "apply", "--timeout", "1s"))
+          .hasMessageContainingAll("exited with code 2", "separate clusters");
+    }
+  }
 
   @ParameterizedTest
   @CsvSource(

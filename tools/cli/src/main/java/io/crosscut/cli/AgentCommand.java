@@ -31,9 +31,8 @@ final class AgentCommand extends NodeCommand {
     AtomicReference<ClusterConfig> newestConfig = new AtomicReference<>(config);
     Source source =
         Connectors.getByConfig(table).createSource(newestConfig::get, table.name(), clock, disk);
-    if (source instanceof CutClosure) {
-      SourceKinds.requireOneKind(config);
-    } else if (config.listAgentsOf(table.name()).size() > 1) {
+    SourceKinds.requireOneKind(config);
+    if (!(source instanceof CutClosure) && config.listAgentsOf(table.name()).size() > 1) {
       throw new UsageException(
           "source '%s' places its own markers, so it can have only one [[agent]]; remove the others"
               .formatted(table.name()));

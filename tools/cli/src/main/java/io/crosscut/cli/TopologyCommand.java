@@ -136,6 +136,8 @@ final class TopologyCommand {
     @Override
     public Integer call() throws IOException {
       ClusterConfig config = configOption.readConfig();
+      // First, because it also refuses sources that cannot share a backup.
+      List<String> warnings = ConnectorWarnings.listWarnings(config);
       TopologyClient.Result result =
           coordinatorOptions.commitChange(
               config,
@@ -145,7 +147,7 @@ final class TopologyCommand {
                     topology.listCurrentSources().stream().map(SourceHistory::definition).toList());
                 return Optional.of(DefineSources.fromConfig(config));
               });
-      ConnectorWarnings.listWarnings(config).forEach(reportOption::printWarning);
+      warnings.forEach(reportOption::printWarning);
       reportOption.printReport(
           Summary.compareTopologies(result.before(), result.after()), Apply::formatSummary);
       return Main.EXIT_SUCCESS;
