@@ -2,6 +2,7 @@ package io.crosscut.agent;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.agent.closure.ClosedMarkerWriter;
 import io.crosscut.agent.divergence.EvidenceSender;
@@ -31,6 +32,7 @@ import io.crosscut.protocol.message.ClosureProtocol.WriterBusy;
 import io.crosscut.protocol.message.EpochRecord;
 import io.crosscut.protocol.message.ShippingProtocol.AgentReport;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
+import io.crosscut.protocol.message.ShippingProtocol.SeedProgress;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
@@ -50,6 +52,7 @@ import org.slf4j.LoggerFactory;
 final class ActiveAgent implements EpochFeed.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ActiveAgent.class);
   private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long INSPECTION_INTERVAL_NANOS = SECONDS.toNanos(10);
 
   private final SourceContext context;
   private final SourceAccess access;
@@ -106,6 +109,9 @@ final class ActiveAgent implements EpochFeed.Listener {
         new GenerationController(context, groups, election, seal, markerWriter, feed::sendChange);
     context.platform().loop().scheduleRepeatedly(FrameSender.INTERVAL_NANOS, this::runTimers);
     context.platform().loop().scheduleRepeatedly(RETRY_INTERVAL_NANOS, this::advanceState);
+    if (context.source().inspectsServer()) {
+      scheduleInspection();
+    }
   }
 
   /**
@@ -134,10 +140,7 @@ final class ActiveAgent implements EpochFeed.Listener {
             feed.getUnopenedEpoch(),
             roundTripNanos,
             context.progress().sentBytes,
-            generations
-                .findRunningGeneration()
-                .map(RunningGeneration::getSeedProgress)
-                .orElse(null),
+            findSeedProgress().orElse(null),
             sealRequestIds,
             election.listRefusedCopies())
         .withSourceFindings(context.progress().untrackedWriteCount, election.isSourceEmpty());
@@ -295,9 +298,34 @@ final class ActiveAgent implements EpochFeed.Listener {
     generations.advanceState();
   }
 
+  /** A failed seeding does not count, because another host's may succeed. */
   private boolean isSeeding() {
-    return generations.isStartingGeneration()
-        || generations.findRunningGeneration().map(RunningGeneration::getSeedProgress).isPresent();
+    return (generations.isStartingGeneration() && generations.findSeedingFailure().isEmpty())
+        || findSeedProgress().isPresent();
+  }
+
+  /** The size of a snapshot is unknown until it is open. */
+  private Optional<SeedProgress> findSeedProgress() {
+    return generations.isCopyingServer() && access.findFailure().isEmpty()
+        ? Optional.of(new SeedProgress(0, 0))
+        : generations.findRunningGeneration().map(RunningGeneration::getSeedProgress);
+  }
+
+  /** A server can reload its settings without closing a connection. */
+  private void scheduleInspection() {
+    context
+        .platform()
+        .loop()
+        .schedule(
+            INSPECTION_INTERVAL_NANOS,
+            () ->
+                access.submitDespiteDivergence(
+                    () -> {
+                      context.source().verifyServerSettings();
+                      return true;
+                    },
+                    _ -> scheduleInspection(),
+                    this::scheduleInspection));
   }
 
   private void pollSource() {
@@ -317,7 +345,7 @@ final class ActiveAgent implements EpochFeed.Listener {
     if (findDivergence().isPresent()) {
       return AgentState.DIVERGED;
     }
-    if (access.findFailure().isPresent()) {
+    if (findSourceFailure().isPresent()) {
       return AgentState.SOURCE_FAILING;
     }
     if (generations.getHistory() == null) {
@@ -328,6 +356,9 @@ final class ActiveAgent implements EpochFeed.Listener {
     }
     if (findDamage().isPresent()) {
       return AgentState.SOURCE_DAMAGED;
+    }
+    if (generations.isCopyingServer()) {
+      return AgentState.STARTING_GENERATION;
     }
     if (access.isStalled()) {
       return AgentState.DISK_STALLED;
@@ -361,8 +392,10 @@ final class ActiveAgent implements EpochFeed.Listener {
   }
 
   private Optional<String> findSourceFailure() {
-    return access
-        .findFailure()
+    return generations
+        .findSeedingFailure()
+        .filter(_ -> !access.isFailing())
+        .or(access::findFailure)
         .map(failure -> failure + election.findWaitingReplacement().map("; "::concat).orElse(""));
   }
 

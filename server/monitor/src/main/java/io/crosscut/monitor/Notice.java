@@ -165,11 +165,13 @@ record Notice(Severity severity, String label, String text) {
               formatItems(
                   status.seeding(),
                   source ->
-                      "%s (%s of about %s)"
-                          .formatted(
-                              source.source(),
-                              Units.formatBytes(source.sentBytes()),
-                              Units.formatBytes(source.totalBytes())))));
+                      source.totalBytes() == 0
+                          ? source.source()
+                          : "%s (%s of about %s)"
+                              .formatted(
+                                  source.source(),
+                                  Units.formatBytes(source.sentBytes()),
+                                  Units.formatBytes(source.totalBytes())))));
     }
     List<SourceStatus> movingSources =
         status.sources().stream().filter(source -> source.targetGroup() != null).toList();

@@ -188,6 +188,9 @@ final class SourceStatusBuilder {
     if (agent.seeding() != null && agent.state() == AgentState.SHIPPING) {
       return source + " is being seeded";
     }
+    if (agent.seeding() != null && agent.state() == AgentState.STARTING_GENERATION) {
+      return source + " is being seeded: its agent takes a snapshot of the server";
+    }
     return switch (agent.state()) {
       case SOURCE_NOT_READY ->
           "the service "

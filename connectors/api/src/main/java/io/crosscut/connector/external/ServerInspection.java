@@ -28,4 +28,13 @@ public interface ServerInspection {
    * Source#isReady}. A missing privilege is a finding; an unreachable server is an exception.
    */
   List<Finding> inspectServer() throws IOException;
+
+  /**
+   * Repeats the checks of those settings whose change no other call would notice. The agent calls
+   * it after each {@link Source#reconnect} and every 10 s, and no cut is taken meanwhile. So it
+   * should use the source's own connection, and contact no other server.
+   */
+  default List<Finding> inspectConnectedServer() throws IOException {
+    return List.of();
+  }
 }

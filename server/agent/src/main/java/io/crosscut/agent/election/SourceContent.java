@@ -1,11 +1,11 @@
 package io.crosscut.agent.election;
 
+import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.connector.source.ContentInspection;
 import io.crosscut.connector.source.RebuildOrigin;
 import io.crosscut.protocol.topology.SourceHistory;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +41,8 @@ public record SourceContent(boolean isEmpty, @Nullable RebuildOrigin rebuild) {
                           origin.replacesGeneration(
                               history.timeline(), history.getCurrentSequence().generation()))
                   .orElse(null));
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException | RuntimeException e) {
+      SourceAdapter.rethrowIfFatal(e);
       LOGGER.debug("cannot inspect the content of {}: {}", history.getName(), e.toString());
       return null;
     }

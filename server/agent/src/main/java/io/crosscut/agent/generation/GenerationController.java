@@ -25,6 +25,7 @@ import io.crosscut.agent.source.SourceContext;
 import io.crosscut.agent.source.StreamAdmission;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.platform.Worker;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.marker.MarkerJournal;
@@ -58,9 +59,10 @@ public final class GenerationController {
   private final StreamAdmission admission;
   private final MarkerWriter markerWriter;
   private final Consumer<TopologyChange> changeSender;
+  private final SeedingBackoff backoff;
   private @Nullable SourceHistory history;
 
-  /** Ends the retries of a snapshot, which would compete with those of the new writer. */
+  /** Cancels a queued snapshot, which would compete with that of the new writer. */
   private volatile boolean isReplaced;
 
   private GenerationState state = new Idle();
@@ -82,6 +84,7 @@ public final class GenerationController {
     this.markerWriter = markerWriter;
     this.changeSender = changeSender;
     admission = new StreamAdmission(context, seal);
+    backoff = new SeedingBackoff(context.platform().clock());
   }
 
   /** Takes the source's entry in a newer topology; null if this agent must not back it up. */
@@ -107,8 +110,19 @@ public final class GenerationController {
         || state.getOwnedSnapshot() != null;
   }
 
+  /** Returns whether the source thread waits for an external server's snapshot. */
+  public boolean isCopyingServer() {
+    return state instanceof OpeningSnapshot && context.source().getClosure() != null;
+  }
+
+  /** Returns why the last seeding has failed, while the next one is delayed. */
+  public Optional<String> findSeedingFailure() {
+    return state instanceof NeedsSnapshot ? backoff.findFailure() : Optional.empty();
+  }
+
   /** Call this every {@link FrameSender#INTERVAL_NANOS}. */
   public void runTimers() {
+    context.access().findFailure().ifPresent(backoff::recordFailure);
     if (admission.isAwaitingSealState()) {
       advanceState();
     }
@@ -129,6 +143,9 @@ public final class GenerationController {
     isReplaced = context.source().getClosure() != null && !election.runsGeneration();
     if (state instanceof Preparing || state instanceof OpeningSnapshot) {
       return;
+    }
+    if (source != null && groups.findSavedEpoch() >= source.getCurrentSequence().generation()) {
+      backoff.recordSavedGeneration(source.getCurrentSequence().generation());
     }
     if (election.isRefused()) {
       transitionTo(new Refused());
@@ -161,6 +178,10 @@ public final class GenerationController {
     checkInvariant(
         previous.canTransitionTo(next), "illegal transition from %s to %s", previous, next);
     state = next;
+    if (next instanceof NeedsSnapshot) {
+      context.access().findFailure().ifPresent(backoff::recordFailure);
+      backoff.endAttempt();
+    }
     OpenSnapshot snapshot = previous.getOwnedSnapshot();
     if (previous instanceof Running(RunningGeneration running)) {
       running.close();
@@ -348,6 +369,7 @@ public final class GenerationController {
     Generation.Cause cause = requested ? Generation.Cause.STANDBYS_FULL : localCause;
     List<ReplicaGroup> responsible = groups.listResponsibleGroups();
     if (!election.isElected()
+        || backoff.isDelaying()
         || (!requested && !responsible.getLast().hasUncongestedQuorum())
         || !responsible.getFirst().canDetectRollback(source.getFirstEpoch())
         || !responsible.stream().skip(1).allMatch(ReplicaGroup::hasRecoveredQuorum)) {
@@ -356,32 +378,36 @@ public final class GenerationController {
     List<NewestMarker> markers = source.isCurrentGenerationBroken() ? null : listNewestMarkers();
     long id = context.platform().random().nextLong(1, Long.MAX_VALUE);
     transitionTo(new OpeningSnapshot());
-    context
-        .access()
-        .submitDespiteDivergence(
-            () -> {
-              if (isReplaced) {
-                throw new SourceTrimmedException(
-                    "the seeding ends, because another agent is the writer");
-              }
-              return OpenSnapshot.open(
-                  context,
-                  id,
-                  needed.firstEpoch(),
-                  cause,
-                  isJournalOfLostHistory(source) ? null : markers);
-            },
-            opened -> {
-              LOGGER.warn(
-                  "seeding a snapshot of about {} bytes of {}, and the log after it (cause: {}); no"
-                      + " cut is saved until two standbys have both",
-                  opened.estimatedBytes(),
-                  source.getName(),
-                  cause);
-              transitionTo(new Requesting(opened));
-              advanceState();
-            },
-            () -> transitionTo(needed));
+    Worker.Task<OpenSnapshot> task =
+        () -> {
+          if (isReplaced) {
+            throw new SourceTrimmedException(
+                "the seeding ends, because another agent is the writer");
+          }
+          return OpenSnapshot.open(
+              context,
+              id,
+              needed.firstEpoch(),
+              cause,
+              isJournalOfLostHistory(source) ? null : markers);
+        };
+    Consumer<OpenSnapshot> callback =
+        opened -> {
+          LOGGER.warn(
+              "seeding a snapshot of about {} bytes of {}, and the log after it (cause: {}); no"
+                  + " cut is saved until two standbys have both",
+              opened.estimatedBytes(),
+              source.getName(),
+              cause);
+          transitionTo(new Requesting(opened));
+          advanceState();
+        };
+    if (context.source().getClosure() == null) {
+      context.access().submitDespiteDivergence(task, callback, () -> transitionTo(needed));
+    } else {
+      backoff.startAttempt(needed.firstEpoch());
+      context.access().submitOnce(task, callback, () -> transitionTo(needed));
+    }
   }
 
   /** Runs on the source thread. Another agent of an external source may have accepted the loss. */

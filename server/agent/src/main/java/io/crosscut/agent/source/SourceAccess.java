@@ -92,6 +92,17 @@ public final class SourceAccess {
         () -> runTask(task), result -> result.ifPresentOrElse(callback, failureCallback), null);
   }
 
+  /**
+   * Acts like {@link #submitDespiteDivergence}, but also calls {@code failureCallback} instead of
+   * repeating {@code task}.
+   */
+  public <T> void submitOnce(Worker.Task<T> task, Consumer<T> callback, Runnable failureCallback) {
+    thread.submit(
+        () -> runTask(task),
+        result -> result.ifPresentOrElse(callback, failureCallback),
+        failureCallback);
+  }
+
   /** See {@link RetryingWorker#findFailure}. */
   public Optional<String> findFailure() {
     return thread.findFailure();

@@ -33,11 +33,11 @@ import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.connector.source.StagedUploads;
 import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.connector.source.UploadListing;
+import io.crosscut.platform.Invariants;
 import io.crosscut.platform.UsageException;
 import io.crosscut.platform.Worker;
 import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,8 +49,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The agent's calls of a connector's {@link Source}, where each method is documented. It supplies
- * the result of a capability that the source lacks, and turns an ordinary {@link IOException} into
- * a {@link SourceFailedException}.
+ * the result of a capability that the source lacks, and turns an ordinary {@link IOException}, or
+ * an unchecked exception, into a {@link SourceFailedException}.
  */
 public final class SourceAdapter {
   @FunctionalInterface
@@ -104,13 +104,25 @@ public final class SourceAdapter {
   public boolean isReady() throws IOException {
     isReady = callSource("connect", source::isReady);
     if (isReady && source instanceof ServerInspection inspection) {
-      runAction("use the server", () -> requireSafeServer(inspection));
+      runAction("use the server", () -> requireSafeServer(inspection.inspectServer()));
     }
     return isReady;
   }
 
-  private static void requireSafeServer(ServerInspection inspection) throws IOException {
-    for (Finding finding : inspection.inspectServer()) {
+  /** Returns whether the source has a server whose settings can be inspected. */
+  public boolean inspectsServer() {
+    return source instanceof ServerInspection;
+  }
+
+  /** Fails if a setting has become unsafe since {@link #isReady}. */
+  public void verifyServerSettings() throws IOException {
+    if (source instanceof ServerInspection inspection) {
+      runAction("use the server", () -> requireSafeServer(inspection.inspectConnectedServer()));
+    }
+  }
+
+  private static void requireSafeServer(List<Finding> findings) throws IOException {
+    for (Finding finding : findings) {
       if (finding.severity() == Severity.ERROR) {
         throw new IOException(
             "%s: %s; %s ('crosscut doctor' lists all findings)"
@@ -122,6 +134,7 @@ public final class SourceAdapter {
   void reconnect() throws IOException {
     if (isReady) {
       runAction("reconnect", source::reconnect);
+      verifyServerSettings();
     }
   }
 
@@ -258,7 +271,8 @@ public final class SourceAdapter {
     try {
       return Optional.ofNullable(source.reopenSnapshot(snapshotId))
           .map(snapshot -> new Snapshot(snapshot, /* isReopened= */ true));
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException | RuntimeException e) {
+      rethrowIfFatal(e);
       LOGGER.warn("cannot reopen snapshot {} of the source: {}", snapshotId, e.toString());
       return Optional.empty();
     }
@@ -396,8 +410,19 @@ public final class SourceAdapter {
         | SourceDamagedException
         | SourceReplacedException e) {
       throw e;
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException | RuntimeException e) {
+      rethrowIfFatal(e);
       throw new SourceFailedException(operation, e);
+    }
+  }
+
+  /**
+   * Throws {@code failure} of a connector's call if it must end the agent. Any other would end the
+   * spare too, when that reads the same data.
+   */
+  public static void rethrowIfFatal(Exception failure) {
+    if (failure instanceof UsageException || failure instanceof Invariants.ViolationException) {
+      throw (RuntimeException) failure;
     }
   }
 
@@ -505,7 +530,8 @@ public final class SourceAdapter {
     public void persistSnapshot(long snapshotId, int streamCount) {
       try {
         snapshot.persistSnapshot(snapshotId, streamCount);
-      } catch (IOException | UncheckedIOException e) {
+      } catch (IOException | RuntimeException e) {
+        rethrowIfFatal(e);
         LOGGER.warn(
             "cannot persist snapshot {}, so a restart of the agent would repeat the seeding: {}",
             snapshotId,
@@ -518,7 +544,8 @@ public final class SourceAdapter {
     public void close() {
       try {
         snapshot.close();
-      } catch (IOException | UncheckedIOException e) {
+      } catch (IOException | RuntimeException e) {
+        rethrowIfFatal(e);
         LOGGER.warn("cannot close a snapshot of the source: {}", e.toString());
       }
     }
