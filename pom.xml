@@ -62,6 +62,8 @@
     <aws.version>2.59.7</aws.version>
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- For each test without a @Timeout. -->
+    <tests.defaultTimeout>10m</tests.defaultTimeout>
     <!-- Only the client libraries are published. -->
     <maven.deploy.skip>true</maven.deploy.skip>
     <!-- ArrayRecordComponent: messages carry payloads as arrays and are never compared or hashed. -->
@@ -227,6 +229,12 @@
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
+            <systemPropertyVariables>
+              <junit.jupiter.execution.timeout.default>${tests.defaultTimeout}</junit.jupiter.execution.timeout.default>
+              <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
+              <!-- A failed test keeps the logs of its nodes and servers. -->
+              <junit.jupiter.tempdir.cleanup.mode.default>on_success</junit.jupiter.tempdir.cleanup.mode.default>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>

@@ -15,6 +15,8 @@
   <properties>
     <!-- scripts/test derives it from the cores and the memory. -->
     <systemTests.forkCount>1</systemTests.forkCount>
+    <!-- One test runs a whole range of seeds, also on two cores. -->
+    <tests.defaultTimeout>60m</tests.defaultTimeout>
     <systemTests.failIfNoTests>false</systemTests.failIfNoTests>
   </properties>
 

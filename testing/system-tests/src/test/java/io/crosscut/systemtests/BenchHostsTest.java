@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -57,6 +58,7 @@ class BenchHostsTest {
   }
 
   @Test
+  @Tag("latency")
   void eachHostAppliesItsFaultsAndAllWritesAreChecked() throws Exception {
     startHosts(
         24,

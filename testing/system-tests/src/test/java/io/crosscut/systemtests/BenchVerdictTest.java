@@ -10,6 +10,7 @@ import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -108,6 +109,7 @@ class BenchVerdictTest {
   }
 
   @Test
+  @Tag("latency")
   void standbyThatWaitsForALostPeerIsRecoveredBeforeTheRestores() throws Exception {
     Path workloadFile =
         SmallWorkload.writeFile(

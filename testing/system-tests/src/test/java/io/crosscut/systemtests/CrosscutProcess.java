@@ -12,8 +12,11 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -21,6 +24,9 @@ import tools.jackson.databind.JsonNode;
 final class CrosscutProcess {
   static final Path LAUNCHER = Path.of("../../crosscut").toAbsolutePath().normalize();
   private static final Duration TIMEOUT = Duration.ofMinutes(8);
+
+  private static final Pattern AGENT_REPLACEMENT =
+      Pattern.compile("the active agent process (\\d+) has stopped responding");
 
   /** How a command ended. */
   record Result(int exitCode, String output, String errorOutput) {
@@ -107,6 +113,28 @@ final class CrosscutProcess {
                 ProcessInspector.readArguments(process).stream()
                     .anyMatch(argument -> argument.startsWith(directory + "/")))
         .toList();
+  }
+
+  /** Returns the agent processes that a spare has killed, which any delay of 300 ms can cause. */
+  static Set<Long> listReplacedAgentPids(Path clusterDirectory) throws IOException {
+    Set<Long> pids = new HashSet<>();
+    try (Stream<Path> logFiles = Files.list(clusterDirectory.resolve("logs"))) {
+      for (Path logFile : logFiles.toList()) {
+        AGENT_REPLACEMENT
+            .matcher(Files.readString(logFile))
+            .results()
+            .forEach(match -> pids.add(Long.valueOf(match.group(1))));
+      }
+    }
+    return pids;
+  }
+
+  /** Asserts that each of {@code processes} runs, unless a spare has replaced it. */
+  static void assertRunningOrReplaced(List<ProcessHandle> processes, Path clusterDirectory)
+      throws IOException {
+    List<Long> endedPids =
+        processes.stream().filter(process -> !process.isAlive()).map(ProcessHandle::pid).toList();
+    assertThat(endedPids).as("ended processes").isSubsetOf(listReplacedAgentPids(clusterDirectory));
   }
 
   static void waitUntil(String description, Callable<Boolean> condition) throws Exception {

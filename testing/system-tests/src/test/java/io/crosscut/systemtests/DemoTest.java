@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.platform.system.SystemDisk;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DemoTest {
   @Test
+  @Tag("latency")
   void demoLosesTheRegionRestoresAndCleansUp(@TempDir Path directory) throws Exception {
     CrosscutProcess.Result result = CrosscutProcess.runCommand(directory, "demo").requireSuccess();
 

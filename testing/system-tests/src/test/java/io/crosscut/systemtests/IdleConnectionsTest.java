@@ -66,7 +66,7 @@ class IdleConnectionsTest {
             .allSatisfy(
                 process -> assertThat(countOpenFiles(process)).isLessThan(FILE_LIMIT - 100));
         useEveryListener(config, standby);
-        assertThat(processes).allMatch(ProcessHandle::isAlive);
+        CrosscutProcess.assertRunningOrReplaced(processes, directory);
       } finally {
         for (Socket socket : sockets) {
           socket.close();

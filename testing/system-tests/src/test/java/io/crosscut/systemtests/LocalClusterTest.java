@@ -52,18 +52,34 @@ class LocalClusterTest {
     Result up =
         runCommand("local", "up", "--dir", directory, "--workload", workloadFile).requireSuccess();
     assertThat(up.errorOutput()).isEmpty();
+    List<Long> pids = listProcessesUsing(directory).stream().map(ProcessHandle::pid).toList();
     JsonNode processes = runCommand("local", "ps", "--dir", directory, "--json").parseJson();
+    Set<Long> replacedPids = CrosscutProcess.listReplacedAgentPids(directory);
+    List<JsonNode> remainingProcesses =
+        processes
+            .valueStream()
+            .filter(process -> !replacedPids.contains(process.path("pid").asLong()))
+            .toList();
     assertThat(
-            processes
-                .valueStream()
+            remainingProcesses.stream()
                 .collect(
                     Collectors.groupingBy(
                         process -> process.path("role").asString(), Collectors.counting())))
         .isEqualTo(
-            Map.of("coordinator", 3L, "standby", 3L, "standin", 3L, "agent", 6L, "link", 1L));
-    assertThat(listProcessesUsing(directory).stream().map(ProcessHandle::pid))
+            Map.of(
+                "coordinator",
+                3L,
+                "standby",
+                3L,
+                "standin",
+                3L,
+                "agent",
+                6L - replacedPids.size(),
+                "link",
+                1L));
+    assertThat(pids.stream().filter(pid -> !replacedPids.contains(pid)))
         .containsExactlyInAnyOrderElementsOf(
-            processes.valueStream().map(process -> process.path("pid").asLong()).toList());
+            remainingProcesses.stream().map(process -> process.path("pid").asLong()).toList());
     waitUntil(
         "every node and spare is listed with its own HTTP address",
         () ->
@@ -74,7 +90,7 @@ class LocalClusterTest {
                     .filter(JsonNode::isString)
                     .distinct()
                     .count()
-                == 15);
+                == 15 - CrosscutProcess.listReplacedAgentPids(directory).size());
 
     JsonNode load =
         runCommand("load", "--config", getConfigFile(), "--workload", workloadFile, "--json")

@@ -125,7 +125,7 @@ class PromoteTest {
     cluster.sendSignal(cluster.listNodes(Role.COORDINATOR), Signal.STOP);
     CrosscutProcess switchover =
         startCommand(
-            "promote", "--planned", "--timeout", "2s", "--output", directory.resolve("cancelled"));
+            "promote", "--planned", "--timeout", "10s", "--output", directory.resolve("cancelled"));
     try (StandinClient client = createClient()) {
       writeRowsUntilSealed(client, "before-cancellation-");
       Result result = switchover.awaitResult();

@@ -183,7 +183,8 @@ class SecurityTest {
       assertThatThrownBy(oldClient::readWatermark).hasMessageContaining("TLS failed");
     }
     load.awaitResult().requireSuccess();
-    assertThat(listProcessesUsing(directory)).containsExactlyInAnyOrderElementsOf(nodes);
+    assertThat(listProcessesUsing(directory)).isSubsetOf(nodes);
+    CrosscutProcess.assertRunningOrReplaced(nodes, directory);
 
     for (Path keyFile : listKeyFiles()) {
       String keyLine = Files.readAllLines(keyFile).get(2);

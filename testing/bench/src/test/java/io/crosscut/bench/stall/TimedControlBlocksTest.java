@@ -50,6 +50,7 @@ class TimedControlBlocksTest {
 
   @SuppressWarnings("ThreadPriorityCheck") // Yielding to the competitors is the preemption.
   @Test
+  @Tag("latency")
   void doesNotCountPreemptionOrCollectorPauses() throws IOException {
     long endNanos = System.nanoTime() + SECONDS.toNanos(1);
     try (ExecutorService competitors = Executors.newCachedThreadPool()) {
