@@ -216,7 +216,7 @@ public final class Standby {
     List<String> peerNames = config.listPeers(self).stream().map(StandbyConfig::name).toList();
     backupIdFile = new BackupIdFile(plainDisk, self.dataDirectory());
     instances = new PeerInstances(plainDisk, config, self);
-    admission = new PeerAdmission(writer, backupIdFile, peerNames);
+    admission = new PeerAdmission(writer, backupIdFile, nodeName, peerNames);
     Platform peerPlatform =
         new Platform(
             platform.clock(),
@@ -415,6 +415,7 @@ public final class Standby {
 
   private void shareState() {
     backupIdFile.bindDirectory(catalog.getLogGroupId());
+    admission.updatePromotions(catalog.listPromotions());
     sharedWatermark = writer.getDurableState().getWatermark();
     sharedClaims = writer.getCutSaver().getClaims();
     long closedEpoch = ClosedCutTracker.findClosedEpoch(writer.getDurableState());
@@ -425,7 +426,7 @@ public final class Standby {
     sharedDisk.updatePause();
     for (Peer peer : peers.values()) {
       peer.sendAddresses(addresses);
-      if (isPeerIgnored(peer.getName())) {
+      if (isPeerIgnored(peer.getName()) || admission.hasDroppedPromotion()) {
         writer.getCutSaver().removeNode(peer.getName());
       } else {
         peer.sendMarkers(agents.getMarkerWitness()::listNewestMarkers);
@@ -542,6 +543,7 @@ public final class Standby {
   private void answerRequest(Request request, Connection connection) {
     boolean isForeign =
         admission.isForeignDirectory()
+            || admission.hasDroppedPromotion()
             || (backupIdFile.isOtherBackup(request.backupId())
                 && !(request.query() instanceof ReadLocalReport));
     if (isForeign && !(request.query() instanceof ReadReport)) {
@@ -556,6 +558,7 @@ public final class Standby {
       case ReadLocalReport _ -> reply.accept(reportService.createLocalReport());
       case AcceptAbsence(String peer) -> {
         if (gate.tryAcceptAbsence(peer)) {
+          admission.recordAbsence(peer, catalog.listPromotions());
           catalog.acceptAbsence(peer);
         }
         reply.accept(reportService.createLocalReport());
@@ -629,6 +632,9 @@ public final class Standby {
       if (backupIdFile.isOtherBackup(request.backupId())) {
         connection.send(
             new DecisionReply(request.id(), new Unavailable("belongs to another backup")));
+      } else if (admission.hasDroppedPromotion()) {
+        connection.send(
+            new DecisionReply(request.id(), new Unavailable("has a dropped promotion")));
       } else {
         catalog.executeRequest(request, connection, listener);
       }

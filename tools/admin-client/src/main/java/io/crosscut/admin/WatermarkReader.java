@@ -13,6 +13,7 @@ import io.crosscut.protocol.message.CatalogProtocol.ReadReport;
 import io.crosscut.protocol.message.ClockReading;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.LostCuts;
+import io.crosscut.protocol.message.PromotionHistory;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.Watermark;
@@ -451,6 +452,9 @@ public final class WatermarkReader {
 
     private void addReport(String nodeName, NodeReport report) {
       reports.put(nodeName, report);
+      if (readsCatalog) {
+        rejectDroppedPromotions();
+      }
       ages.recordReport(nodeName, report);
       connectionIdsByNode.put(nodeName, report.peerConnectionIds());
       Map<String, Long> earlierIds = earlierConnectionIds.getOrDefault(nodeName, Map.of());
@@ -463,6 +467,24 @@ public final class WatermarkReader {
                   reconnectedNodes.add(peer);
                 }
               });
+    }
+
+    /** A node that resumes can answer before its peers have told it of their recovery. */
+    private void rejectDroppedPromotions() {
+      for (Map.Entry<String, NodeReport> entry : List.copyOf(reports.entrySet())) {
+        PromotionHistory history = createPromotionHistory(entry.getValue());
+        if (reports.values().stream()
+            .anyMatch(
+                other -> history.isDroppedBy(createPromotionHistory(other), entry.getKey()))) {
+          reports.remove(entry.getKey());
+          failures.add(entry.getKey() + ": has a promotion that 'crosscut recover' has dropped");
+        }
+      }
+    }
+
+    private static PromotionHistory createPromotionHistory(NodeReport report) {
+      return PromotionHistory.create(
+          report.timeline(), report.storage().retention(), List.of(), List.of());
     }
 
     private void completeIfSufficient() {

@@ -17,8 +17,14 @@ public sealed interface SessionProtocol extends ProtocolMessage {
    * @param backupId 0 until the directory is bound to a backup
    * @param firstTimeline the oldest timeline of its topology; 0 if it has none
    * @param finalEpochs the final cut of each ended timeline from {@code firstTimeline} on
+   * @param promotions absent if an earlier release has sent it
    */
-  record StoredHistory(long backupId, int firstTimeline, List<Long> finalEpochs, long savedEpoch) {
+  record StoredHistory(
+      long backupId,
+      int firstTimeline,
+      List<Long> finalEpochs,
+      long savedEpoch,
+      @Nullable PromotionHistory promotions) {
     public OptionalLong findFinalEpoch(int timeline) {
       int index = timeline - firstTimeline;
       return index >= 0 && index < finalEpochs.size()

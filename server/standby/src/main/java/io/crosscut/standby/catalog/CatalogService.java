@@ -95,7 +95,12 @@ public final class CatalogService {
 
   /** Returns the newest promotion that this node has applied from the log. */
   public Optional<Promotion> findLatestPromotion() {
-    return member.flatMap(log -> log.getPromotions().reversed().stream().findFirst());
+    return listPromotions().reversed().stream().findFirst();
+  }
+
+  /** Returns the promotions that this node's log has applied, oldest first. */
+  public List<Promotion> listPromotions() {
+    return member.map(CatalogMember::getPromotions).orElse(List.of());
   }
 
   /**

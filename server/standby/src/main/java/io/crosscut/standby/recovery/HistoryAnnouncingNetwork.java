@@ -9,6 +9,7 @@ import io.crosscut.platform.Message;
 import io.crosscut.platform.Network;
 import io.crosscut.platform.PeerIdentity;
 import io.crosscut.platform.TcpState;
+import io.crosscut.protocol.message.PromotionHistory;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds the present history of a standby's directory to each {@link Hello} that it sends. It repeats
  * the {@code Hello} once the directory is bound, so that an empty node cannot carry the state of
- * one backup into another.
+ * one backup into another, and after each change of its {@link PromotionHistory}.
  */
 public record HistoryAnnouncingNetwork(Network network, PeerAdmission admission)
     implements Network {
@@ -40,6 +41,7 @@ public record HistoryAnnouncingNetwork(Network network, PeerAdmission admission)
     private @Nullable Connection connection;
     private @Nullable Hello hello;
     private long announcedBackupKey;
+    private @Nullable PromotionHistory announcedPromotions;
 
     AnnouncingConnection(ConnectionHandler handler) {
       this.handler = handler;
@@ -52,7 +54,8 @@ public record HistoryAnnouncingNetwork(Network network, PeerAdmission admission)
         sendHello();
         return;
       }
-      if (announcedBackupKey != admission.getBackupKey()) {
+      if (announcedBackupKey != admission.getBackupKey()
+          || !admission.getPromotionHistory().equals(announcedPromotions)) {
         sendHello();
       }
       requireNonNull(connection).send(message);
@@ -60,6 +63,7 @@ public record HistoryAnnouncingNetwork(Network network, PeerAdmission admission)
 
     private void sendHello() {
       announcedBackupKey = admission.getBackupKey();
+      announcedPromotions = admission.getPromotionHistory();
       requireNonNull(connection)
           .send(requireNonNull(hello).addHistory(admission.describeHistory()));
     }

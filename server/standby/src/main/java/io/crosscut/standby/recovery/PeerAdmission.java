@@ -2,6 +2,8 @@ package io.crosscut.standby.recovery;
 
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.DecisionProtocol.Promotion;
+import io.crosscut.protocol.message.PromotionHistory;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.SessionProtocol.StoredHistory;
@@ -18,8 +20,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Decides whose state a standby may adopt. It refuses a node of another backup. It also refuses all
- * nodes once it learns of a promotion without cuts that it has announced, so that it keeps them.
+ * Decides whose state a standby may adopt. It refuses a node of another backup, and one whose
+ * promotions conflict with its own after a recovery without either. It also refuses all nodes once
+ * it learns of a promotion without cuts that it has announced, so that it keeps them.
  */
 public final class PeerAdmission {
   /** The timeline of a watermark comes from other nodes, and must not determine an allocation. */
@@ -29,14 +32,31 @@ public final class PeerAdmission {
   private final BackupIdFile backupIdFile;
   private final List<String> peerNames;
   private final Set<String> foreignNodes = new HashSet<>();
+  private final PromotionComparison promotions;
 
   /** The history with the most promotions that a node of this backup has shown. */
-  private StoredHistory promotedHistory = new StoredHistory(0, 0, List.of(), 0);
+  private StoredHistory promotedHistory = new StoredHistory(0, 0, List.of(), 0, null);
 
-  public PeerAdmission(StoreWriter writer, BackupIdFile backupIdFile, List<String> peerNames) {
+  public PeerAdmission(
+      StoreWriter writer, BackupIdFile backupIdFile, String nodeName, List<String> peerNames) {
     this.writer = writer;
     this.backupIdFile = backupIdFile;
     this.peerNames = peerNames;
+    promotions = new PromotionComparison(nodeName, writer.getMetadata());
+  }
+
+  /** Updates the history that precedes this node's next messages. Call it before sending state. */
+  public void updatePromotions(List<Promotion> loggedPromotions) {
+    promotions.updateHistory(loggedPromotions);
+  }
+
+  /** Records that an operator lets this node recover without {@code peerName}. */
+  public void recordAbsence(String peerName, List<Promotion> loggedPromotions) {
+    promotions.recordAbsence(peerName, loggedPromotions);
+  }
+
+  PromotionHistory getPromotionHistory() {
+    return promotions.getHistory();
   }
 
   /** Describes this node's directory. */
@@ -50,7 +70,11 @@ public final class PeerAdmission {
             .mapToObj(timeline -> findFinalEpoch(sources, watermark, timeline))
             .toList();
     return new StoredHistory(
-        backupIdFile.getBackupId(), firstTimeline, finalEpochs, watermark.epoch());
+        backupIdFile.getBackupId(),
+        firstTimeline,
+        finalEpochs,
+        watermark.epoch(),
+        promotions.getHistory());
   }
 
   /** Returns a value that changes whenever other nodes must check this node's backup again. */
@@ -74,6 +98,16 @@ public final class PeerAdmission {
     }
     foreignNodes.remove(remote.name());
     backupIdFile.bindDirectory(history.backupId());
+    if (history.promotions() != null
+        && writer.getView().getGroup() == ClusterConfig.CATALOG_GROUP
+        && peerNames.contains(remote.name())) {
+      promotions.recordPeerHistory(remote.name(), history.promotions());
+    }
+    if (promotions.conflictsWith(remote.name())) {
+      throw new RefusalException(
+          "it or '%s' has a promotion that 'crosscut recover' has dropped; see 'crosscut status'"
+              .formatted(remote.name()));
+    }
     if (history.finalEpochs().size() > promotedHistory.finalEpochs().size()) {
       promotedHistory = history;
     }
@@ -86,6 +120,9 @@ public final class PeerAdmission {
   public boolean isAdmitted(Hello remote) {
     StoredHistory history = remote.history();
     IntervalSet droppedCuts = findDroppedCuts();
+    if (promotions.conflictsWith(remote.name())) {
+      return false;
+    }
     if (history == null) {
       return droppedCuts.isEmpty();
     }
@@ -115,11 +152,24 @@ public final class PeerAdmission {
     return foreignNodes.containsAll(peerNames);
   }
 
+  /**
+   * Returns whether the peers have recovered without this node's fence or promotion. Their later
+   * cuts can have the numbers and sequence ids of its own, so nobody may use its state.
+   */
+  public boolean hasDroppedPromotion() {
+    return promotions.isOwnHistoryDropped();
+  }
+
   /** Returns why this node cannot be a member of its group, and the remedy. */
   Optional<String> findExclusion() {
     if (isForeignDirectory()) {
       return Optional.of(
           "has the data_directory of another backup than its peers; restart it with an empty one");
+    }
+    if (hasDroppedPromotion()) {
+      return Optional.of(
+          "has a promotion to timeline %d, which 'crosscut recover' has dropped; to save its cuts, start it where its peers cannot reach it and run 'crosscut restore' with --from this node; then restart it with an empty data_directory"
+              .formatted(writer.getTimeline()));
     }
     IntervalSet droppedCuts = findDroppedCuts();
     return droppedCuts.isEmpty()

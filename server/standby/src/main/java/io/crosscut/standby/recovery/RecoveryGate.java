@@ -69,7 +69,7 @@ public final class RecoveryGate {
 
   /** Returns whether a peer has shown that this directory belongs to the running backup. */
   public boolean hasPeerState() {
-    return !comparedPeers.isEmpty();
+    return !comparedPeers.isEmpty() && !admission.hasDroppedPromotion();
   }
 
   public void runWhenOpen(Runnable task) {

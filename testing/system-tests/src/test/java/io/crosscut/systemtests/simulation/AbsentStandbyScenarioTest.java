@@ -2,25 +2,34 @@ package io.crosscut.systemtests.simulation;
 
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.admin.StandbyClient;
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.decision.DecisionSession;
 import io.crosscut.platform.Platform;
+import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.AcceptAbsence;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.Query;
 import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadReport;
+import io.crosscut.protocol.message.CatalogProtocol.ReadTopology;
+import io.crosscut.protocol.message.ConsensusProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.CheckPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.topology.Topology;
 import io.crosscut.simulation.SimulatedDisk;
+import io.crosscut.standby.store.FrameStore;
+import io.crosscut.standby.store.NodeState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,6 +44,7 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
   private static final List<String> SURVIVORS = STANDBYS.subList(1, 3);
 
   private Platform platform;
+  private WatermarkReader reader;
   private List<StandbyClient> clients;
   private DecisionSession decisions;
 
@@ -46,7 +56,8 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
             "operator",
             started -> {
               platform = started;
-              clients = new WatermarkReader(platform, createConfig(1)).getNodes();
+              reader = new WatermarkReader(platform, createConfig(1));
+              clients = reader.getNodes();
               decisions = new DecisionSession(platform, createConfig(1));
             });
     startStandbys(1, STANDBYS);
@@ -201,6 +212,134 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
         .flatMap(name -> createReport(name).storage().retention().heldEpochs())
         .as("holds after the return")
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void forgottenPromotionDoesNotEndTheTimeline(boolean returnsAtOnce) throws IOException {
+    SimulatedDisk.Snapshot oldDisk = promoteWithoutStandby2();
+    simulation.getHost("standby-0").losePower();
+    simulation.getHost("standby-1").rollBackDisk(oldDisk);
+    startStandbys(1, SURVIVORS);
+    if (returnsAtOnce) {
+      // No leader can commit the recovery count.
+      simulation
+          .getNetwork()
+          .setMessageFilter(
+              (_, message) -> message instanceof ConsensusProtocol ? List.of() : List.of(message));
+    }
+    acceptAbsence();
+
+    startStandbys(1, List.of("standby-0"));
+
+    assertThat(SURVIVORS).map(name -> createReport(name).timeline()).containsOnly(1);
+    assertStandby0IsExcluded();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2", "3"})
+  void forgottenPromotionIsNotMergedWithAnotherOfItsTimeline(int lastTimeline) throws IOException {
+    recoverWithOldDisk(promoteWithoutStandby2());
+    for (int timeline = 2; timeline <= lastTimeline; timeline++) {
+      promoteTimeline(timeline, new UUID(3, timeline));
+    }
+    storeCutsOfSecondTimeline();
+
+    startStandbys(1, List.of("standby-0"));
+
+    assertThat(SURVIVORS)
+        .map(this::createReport)
+        .allMatch(report -> !report.recovering() && report.watermark().epoch() == 0);
+    assertStandby0IsExcluded();
+  }
+
+  @Test
+  void readerIgnoresANodeThatHasNotLearnedOfItsDroppedPromotion() throws IOException {
+    SimulatedDisk.Snapshot oldDisk = promoteWithoutStandby2();
+    simulation.getNetwork().partition(List.of("standby-0"), SURVIVORS);
+    simulation.getHost("standby-1").rollBackDisk(oldDisk);
+    startStandbys(1, SURVIVORS);
+    acceptAbsence();
+    // Standby 0 then gives the first answer.
+    simulation
+        .getNetwork()
+        .setLatency(List.of("operator"), SURVIVORS, Duration.ofMillis(50), Duration.ZERO);
+    assertThat(createReport("standby-0").recovering()).isFalse();
+
+    WatermarkReader.Reading reading = awaitResult(() -> reader.readWatermark(0, Duration.ZERO));
+
+    assertThat(reading.watermark().timeline()).isEqualTo(1);
+    assertThat(reading.confirmed()).isTrue();
+  }
+
+  @Test
+  void emptyDiskDoesNotAdoptADroppedPromotion() throws IOException {
+    recoverWithOldDisk(promoteWithoutStandby2());
+    startStandbys(1, List.of("standby-0"));
+
+    simulation.getHost("standby-2").losePower();
+    simulation.getHost("standby-1").wipeDisk();
+    startStandbys(1, List.of("standby-1"));
+
+    assertThat(createReport("standby-1").timeline()).isZero();
+  }
+
+  @Test
+  void returningStandbyWithAKnownPromotionIsAdmitted() {
+    promoteTimeline();
+    simulation.getHost("standby-0").losePower();
+    rebootStandbys(SURVIVORS);
+    acceptAbsence();
+    promoteTimeline(3, new UUID(3, 3));
+
+    startStandbys(1, List.of("standby-0"));
+
+    assertThat(createReport("standby-0").recovering()).isFalse();
+    assertThat(createReport("standby-0").watermark().timeline()).isEqualTo(3);
+  }
+
+  /** Returns the disk of standby 1 from before the promotion. */
+  private SimulatedDisk.Snapshot promoteWithoutStandby2() throws IOException {
+    storeAnnouncedCuts(STANDBYS, 0, Retention.NONE);
+    startStandbys(1, STANDBYS);
+    SimulatedDisk.Snapshot oldDisk = stopStandby2AndCopyDisk();
+    promoteTimeline();
+    return oldDisk;
+  }
+
+  /** Stores on standby 0, which must be down, that it has saved the cuts 1 to 5 of timeline 2. */
+  private void storeCutsOfSecondTimeline() throws IOException {
+    Retention retention = createReport("standby-0").storage().retention();
+    try (FrameStore store = openStore("standby-0")) {
+      store.appendMetadata(
+          new NodeState(2, new Watermark(2, IntervalSet.ofRange(1, 5), null), false, Map.of()),
+          Topology.fromConfig(createConfig(1)),
+          retention);
+      store.commit();
+    }
+  }
+
+  private void assertStandby0IsExcluded() {
+    NodeReport report = createReport("standby-0");
+    assertThat(report.recovering()).isTrue();
+    assertThat(report.timeline()).isEqualTo(2);
+    assertThat(report.obstacle()).contains("timeline 2, which 'crosscut recover' has dropped");
+    assertThatThrownBy(() -> sendQuery(0, new ReadTopology()))
+        .hasCauseInstanceOf(IOException.class);
+
+    simulation.getNetwork().setMessageFilter((_, message) -> List.of(message));
+    simulation.getHost("standby-0").wipeDisk();
+    startStandbys(1, List.of("standby-0"));
+    assertThat(createReport("standby-0").recovering()).isFalse();
+  }
+
+  private void promoteTimeline(int timeline, UUID ownerId) {
+    awaitResult(
+        () ->
+            decisions.promoteTimeline(
+                new DecisionSession.PromotionRequest(
+                    timeline, ownerId, "simulation", null, SETTLING_DURATION)));
+    simulation.runFor(SETTLING_DURATION);
   }
 
   /** Leaves standby 0 as the only node that has cuts 1 to 5 and {@code retention}. */
