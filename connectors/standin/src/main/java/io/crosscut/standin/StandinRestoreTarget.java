@@ -235,13 +235,16 @@ public final class StandinRestoreTarget implements HostRestoreTarget {
     private List<String> streams = List.of();
     private @Nullable RestoredStore store;
 
+    /** The lock outlasts a failed open, until the caller deletes the damaged source. */
+    private boolean isLocked;
+
     SourceDirectory(String name) {
       this.name = name;
     }
 
     synchronized RestoredStore openStore(SourceTopology source) throws IOException {
       Path path = resolveSource(name);
-      if (store == null) {
+      if (!isLocked) {
         disk.createDirectories(path);
         resources.add(
             DataDirectory.tryLock(disk, path)
@@ -249,6 +252,7 @@ public final class StandinRestoreTarget implements HostRestoreTarget {
                     () ->
                         new UsageException(
                             path + " is in use; stop the process that uses it first")));
+        isLocked = true;
       }
       if (!streams.equals(source.streams())) {
         // A layout without an identity marks the directory as an unfinished restore.
@@ -257,10 +261,16 @@ public final class StandinRestoreTarget implements HostRestoreTarget {
       }
       if (store == null) {
         boolean hasBlobs = source.service().equals(ServiceType.OBJECTS.toString());
-        store = resources.add(new RestoredStore(disk, path, hasBlobs, isBulkLoad));
-        store.recoverStreams(streams.size());
-        // RocksDB does not sync the name of its own directory.
-        disk.syncDirectory(path);
+        RestoredStore opened = new RestoredStore(disk, path, hasBlobs, isBulkLoad);
+        try {
+          opened.recoverStreams(streams.size());
+          // RocksDB does not sync the name of its own directory.
+          disk.syncDirectory(path);
+        } catch (IOException e) {
+          opened.close();
+          throw e;
+        }
+        store = resources.add(opened);
       }
       return store;
     }

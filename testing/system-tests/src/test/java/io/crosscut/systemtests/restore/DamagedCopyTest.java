@@ -2,11 +2,13 @@ package io.crosscut.systemtests.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.admin.DeltaRange;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.RestorePlan.SourcePlan;
 import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.restore.Restorer;
@@ -61,6 +63,27 @@ class DamagedCopyTest {
 
     assertThat(restoreCut(plan)).isEqualTo(expectedDigest);
 
+    assertBlobIsIntact(blob);
+  }
+
+  /** {@code follow} and {@code promote} first open each source to compare its cut. */
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST-*", "CURRENT"})
+  void sourceThatFailedToOpenIsRestoredAgain(String glob) throws IOException {
+    Write blob = createBlob();
+    RestorePlan plan = addDelta(blob);
+    String expectedDigest = restoreCut(plan);
+    damageFiles("state", glob, false);
+
+    try (StandinRestoreTarget target =
+        new StandinRestoreTarget(new SystemDisk(), directory, true)) {
+      assertThatThrownBy(() -> target.openSource(SOURCE)).isInstanceOf(CorruptDataException.class);
+
+      assertThat(
+              new Restorer(_ -> plan, backup, target, Duration.ZERO)
+                  .restoreCut(plan, directory.resolve("digest.tmp"), false))
+          .isEqualTo(expectedDigest);
+    }
     assertBlobIsIntact(blob);
   }
 
