@@ -21,10 +21,10 @@ _POSITION_QUERY = f"""SELECT CASE WHEN is_replica THEN ''
     ELSE pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_insert_lsn()) END,
   CASE WHEN NOT is_replica THEN pg_catalog.pg_current_wal_insert_lsn()
     WHEN receive >= replay THEN receive ELSE replay + 1 END - '0/0',
-  CASE WHEN is_replica THEN (pg_catalog.pg_control_recovery()).min_recovery_end_timeline
-    ELSE (pg_catalog.trunc(EXTRACT(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000)
-      + COALESCE(replay - '0/0', 0)) % 1073741824 END,
-  {_IS_ASYNCHRONOUS}
+  (pg_catalog.trunc(EXTRACT(epoch FROM pg_catalog.pg_postmaster_start_time()) * 1000000)
+    + CASE WHEN is_replica THEN 0 ELSE COALESCE(replay - '0/0', 0) END) % 1073741824,
+  {_IS_ASYNCHRONOUS},
+  CASE WHEN is_replica THEN (pg_catalog.pg_control_recovery()).min_recovery_end_timeline ELSE 0 END
   FROM pg_catalog.pg_is_in_recovery() is_replica, pg_catalog.pg_last_wal_replay_lsn() replay,
     pg_catalog.pg_last_wal_receive_lsn() receive"""
 _FAILING_QUERY = "SELECT 'crosscut: this transaction stays aborted after its error'::int"
@@ -32,6 +32,7 @@ _CURRENT_ID = "pg_catalog.pg_current_xact_id_if_assigned()::pg_catalog.xid"
 _NO_ID = "'0'::pg_catalog.xid"
 _PAGE_HEADER_BYTES = 24
 _SEGMENT_HEADER_BYTES = 40
+_REPLICA_BIT = 1 << 30
 _COMMIT_BIT = 1 << 31
 _ASYNCHRONOUS_BIT = 1 << 32
 
@@ -207,11 +208,13 @@ class TrackedConnection(psycopg.Connection[Row]):
                 self.pgconn.exec_((restart + _FAILING_QUERY).encode())
 
     def _read_position(self, history_bits: int) -> Position:
-        segment_name, lsn_text, run_id, is_asynchronous = self._execute_sql(_POSITION_QUERY)
+        row = self._execute_sql(_POSITION_QUERY)
+        segment_name, lsn_text, run_id, is_asynchronous, replica_timeline = row
         lsn = int(lsn_text)
         if not segment_name:
-            # A replica reports a lower bound on its timeline instead of a run.
-            return Position(self._stream_id, int(run_id), lsn)
+            # A replica reports a lower bound on its timeline.
+            history = int(run_id) << 33 | _REPLICA_BIT | int(replica_timeline)
+            return Position(self._stream_id, history, lsn)
         # After a record that fills its page, the insert position is past the next page's header.
         if lsn % self._segment_bytes == _SEGMENT_HEADER_BYTES:
             lsn -= _SEGMENT_HEADER_BYTES

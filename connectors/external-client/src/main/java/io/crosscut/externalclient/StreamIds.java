@@ -8,7 +8,17 @@ import java.security.NoSuchAlgorithmException;
 
 /** Derives a stream's id from names that its server reports, so that clients configure none. */
 public final class StreamIds {
+  private static final long RUN_ID_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+
   private StreamIds() {}
+
+  /**
+   * Returns the id with which a source claims the positions of one run of a server, because servers
+   * that were cloned from one image share {@code streamId}. Run 0 has the positions without a run.
+   */
+  public static long computeRunStreamId(long streamId, long runId) {
+    return streamId + (runId + 1) * RUN_ID_MULTIPLIER;
+  }
 
   /**
    * Returns the first 8 bytes of the SHA-256 of {@code names}, each of which is in UTF-8 and

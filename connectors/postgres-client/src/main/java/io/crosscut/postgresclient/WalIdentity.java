@@ -19,8 +19,8 @@ record WalIdentity(long streamId, long pageBytes, long segmentBytes) {
 
   /**
    * Yields the name of the current WAL segment, which is empty on a replica, a position that covers
-   * all visible data, and the other parts of its {@link WalHistory}. A replica yields the timeline
-   * of its last written page instead of a run.
+   * all visible data, and the other parts of its {@link WalHistory}. A replica also yields the
+   * timeline of its last written page.
    *
    * <p>A primary's flush position would miss asynchronous commits. A replica shows a commit before
    * it raises its replay position, but only after it has received it. If it restores WAL from an
@@ -33,8 +33,9 @@ record WalIdentity(long streamId, long pageBytes, long segmentBytes) {
              CASE WHEN NOT is_replica THEN pg_catalog.pg_current_wal_insert_lsn()
                   WHEN receive >= replay THEN receive
                   ELSE replay + 1 END - '0/0',
+             %s, %s,
              CASE WHEN is_replica THEN (pg_catalog.pg_control_recovery()).min_recovery_end_timeline
-                  ELSE %s END, %s
+                  ELSE 0 END
       FROM pg_catalog.pg_is_in_recovery() is_replica, pg_catalog.pg_last_wal_replay_lsn() replay,
            pg_catalog.pg_last_wal_receive_lsn() receive\
       """
@@ -56,7 +57,9 @@ record WalIdentity(long streamId, long pageBytes, long segmentBytes) {
   PositionDependency parsePosition(List<String> row, PrecedingCommit commit) {
     long lsn = Long.parseLong(row.get(1));
     if (row.get(0).isEmpty()) {
-      WalHistory history = new WalHistory(Long.parseLong(row.get(2)), 0, false, false);
+      WalHistory history =
+          new WalHistory(
+              Long.parseLong(row.get(4)), Long.parseLong(row.get(2)), true, false, false);
       return new PositionDependency(streamId, history.encodeHistory(), lsn);
     }
     // After a record that fills its page, the insert position is past the next page's header.
@@ -69,6 +72,7 @@ record WalIdentity(long streamId, long pageBytes, long segmentBytes) {
         new WalHistory(
             Long.parseLong(row.get(0).substring(0, TIMELINE_DIGIT_COUNT), 16),
             Long.parseLong(row.get(2)),
+            /* isReplica= */ false,
             commit == PrecedingCommit.ASYNCHRONOUS || row.get(3).equals("t"),
             commit == PrecedingCommit.SYNCHRONOUS);
     return new PositionDependency(streamId, history.encodeHistory(), lsn);

@@ -427,7 +427,13 @@ class TrackingDataSourceTest {
 
     assertHasSeen(commitLsn);
     assertThat(WalHistory.decodeHistory(getPosition().history()))
-        .isEqualTo(new WalHistory(1, 0, false, false));
+        .isEqualTo(
+            new WalHistory(
+                1,
+                Long.parseLong(replica.queryValue("SELECT " + WalHistory.RUN_ID_SQL)),
+                true,
+                false,
+                false));
   }
 
   @Test

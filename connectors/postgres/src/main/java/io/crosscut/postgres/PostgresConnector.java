@@ -11,6 +11,7 @@ import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.RebuildOrigin;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Clock;
@@ -57,13 +58,23 @@ public final class PostgresConnector
   public MarkerContent decodeContent(Marker marker) {
     WalPosition end = WalPosition.decodeMarker(marker);
     long streamId = PostgresTokens.computeStreamId(end.probe().systemIdentifier());
-    return dependency -> {
-      if (dependency.streamId() != streamId) {
-        return Presence.FOREIGN;
+    Set<Long> claimedIds = end.listStreamIds();
+    return new MarkerContent() {
+      @Override
+      public Presence findDependency(ExternalDependency dependency) {
+        if (dependency.streamId() != streamId) {
+          return Presence.FOREIGN;
+        }
+        return dependency instanceof PositionDependency position
+            ? end.findPresence(position)
+            : Presence.ABSENT;
       }
-      return dependency instanceof PositionDependency position
-          ? end.findPresence(position)
-          : Presence.ABSENT;
+
+      @Override
+      public boolean claimsDependency(ExternalDependency dependency) {
+        return dependency instanceof PositionDependency position
+            && claimedIds.contains(position.computeRunStreamId());
+      }
     };
   }
 

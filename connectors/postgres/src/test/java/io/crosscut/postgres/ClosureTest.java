@@ -9,6 +9,7 @@ import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.externalclient.StreamIds;
 import io.crosscut.postgres.source.PostgresSource;
 import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.servers.postgres.PostgresCluster;
@@ -75,7 +76,11 @@ class ClosureTest {
     TestBackup.Dependencies found = backup.saveCutAndReadDependencies();
     assertThat(found.dependencies).containsAll(items).contains(RECEIPT);
     assertThat(found.untrackedCount).isZero();
-    assertThat(backup.source.listStreamIds()).containsExactly(position.streamId());
+    assertThat(backup.source.listStreamIds())
+        .containsExactlyInAnyOrder(
+            position.streamId(),
+            position.computeRunStreamId(),
+            StreamIds.computeRunStreamId(position.streamId(), 0));
   }
 
   @Test

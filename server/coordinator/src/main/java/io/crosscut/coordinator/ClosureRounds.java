@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.coordinator.ClosedCuts.ClosedCut;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.externalclient.StreamIds;
 import io.crosscut.protocol.marker.ClosedMarker;
 import io.crosscut.protocol.message.ClosureProtocol;
 import io.crosscut.protocol.message.ClosureProtocol.ExtendMarker;
@@ -45,6 +47,9 @@ final class ClosureRounds {
     final @Nullable ClosedMarker committed;
 
     private final Queue<ExternalDependency> unsentDependencies = new ArrayDeque<>();
+
+    /** Those that can also be on another source with the same stream id. */
+    private final Queue<ExternalDependency> ambiguousDependencies = new ArrayDeque<>();
 
     /** The dependencies that this source has reported, until the round's last reply. */
     private List<ExternalDependency> unroutedDependencies = List.of();
@@ -88,8 +93,9 @@ final class ClosureRounds {
   private final List<Participant> participants;
 
   /**
-   * Servers that were cloned from one backup share a stream id. Each of them then gets every
-   * dependency on it, so the cut either has that write or is flagged.
+   * Servers that were cloned from one image share a stream id, so their sources also list an id for
+   * each run. If several sources have an id, each gets every dependency on it, so the cut either
+   * has that write or is flagged.
    */
   private final Map<Long, List<Participant>> participantsByStreamId = new HashMap<>();
 
@@ -178,7 +184,10 @@ final class ClosureRounds {
     // those.
     List<Participant> next =
         participants.stream()
-            .filter(participant -> !participant.unsentDependencies.isEmpty())
+            .filter(
+                participant ->
+                    !participant.unsentDependencies.isEmpty()
+                        || !participant.ambiguousDependencies.isEmpty())
             .toList();
     if (next.isEmpty()) {
       next =
@@ -235,8 +244,12 @@ final class ClosureRounds {
   private void routeDependencies(Participant dependent, List<ExternalDependency> dependencies) {
     List<ExternalDependency> unknown = new ArrayList<>();
     for (ExternalDependency dependency : dependencies) {
-      List<Participant> owners = participantsByStreamId.get(dependency.streamId());
-      if (owners == null) {
+      List<Participant> owners = participantsByStreamId.get(getRoutingId(dependency));
+      if (owners == null
+          && hasAllSources
+          && participantsByStreamId.containsKey(dependency.streamId())) {
+        routeUnclaimedRun(dependent, dependency);
+      } else if (owners == null) {
         unknown.add(dependency);
       } else {
         owners.stream().distinct().forEach(owner -> owner.unsentDependencies.add(dependency));
@@ -249,9 +262,34 @@ final class ClosureRounds {
     }
   }
 
+  /** Returns the id of the dependency's run if its stream's sources list runs. */
+  private long getRoutingId(ExternalDependency dependency) {
+    return dependency instanceof PositionDependency position
+            && participantsByStreamId.containsKey(
+                StreamIds.computeRunStreamId(position.streamId(), 0))
+        ? position.computeRunStreamId()
+        : dependency.streamId();
+  }
+
+  /** Among several sources, each includes the position if it can, but none can verify it. */
+  private void routeUnclaimedRun(Participant dependent, ExternalDependency dependency) {
+    List<Participant> candidates =
+        requireNonNull(participantsByStreamId.get(dependency.streamId()));
+    if (candidates.size() == 1) {
+      candidates.getFirst().unsentDependencies.add(dependency);
+    } else {
+      candidates.forEach(candidate -> candidate.ambiguousDependencies.add(dependency));
+      dependent.unknownDependencyCount++;
+    }
+  }
+
   private void requestExtension(Participant participant) {
     participant.isAwaited = true;
-    participant.member.sendRequest(
-        new ExtendMarker(closureId, ClosureProtocol.takePage(participant.unsentDependencies)));
+    boolean isAmbiguous =
+        participant.unsentDependencies.isEmpty() && !participant.ambiguousDependencies.isEmpty();
+    byte[] page =
+        ClosureProtocol.takePage(
+            isAmbiguous ? participant.ambiguousDependencies : participant.unsentDependencies);
+    participant.member.sendRequest(new ExtendMarker(closureId, page, isAmbiguous));
   }
 }

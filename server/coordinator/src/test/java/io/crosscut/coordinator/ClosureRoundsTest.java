@@ -8,6 +8,7 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.coordinator.ClosureRounds.Participant;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.externalclient.StreamIds;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.PeerIdentity;
@@ -70,6 +71,62 @@ class ClosureRoundsTest {
   }
 
   @Test
+  void positionReachesOnlyTheCloneThatClaimsItsRun() {
+    ClosureRounds rounds = startRoundsWithClones(2, true);
+
+    assertThat(rounds.advanceRounds()).isFalse();
+
+    assertThat(listReceivers(ExtendMarker.class)).containsExactly("shard-2");
+    assertThat(((ExtendMarker) requests.getLast().message).isAmbiguous()).isFalse();
+    assertThat(countUntrackedWrites(rounds)).isZero();
+  }
+
+  @Test
+  void positionOfAnUnclaimedRunReachesEachCloneAsAmbiguousAndIsUntracked() {
+    ClosureRounds rounds = startRoundsWithClones(3, true);
+    requests.clear();
+
+    assertThat(rounds.advanceRounds()).isFalse();
+
+    assertThat(listReceivers(ExtendMarker.class)).containsExactly("shard-1", "shard-2");
+    assertThat(requests).allMatch(request -> ((ExtendMarker) request.message).isAmbiguous());
+    assertThat(countUntrackedWrites(rounds)).isEqualTo(1);
+  }
+
+  @Test
+  void positionOfAnAbsentCloneIsDeferred() {
+    ClosureRounds rounds = startRoundsWithClones(3, false);
+
+    assertThat(rounds.advanceRounds()).isTrue();
+
+    assertThat(rounds.createCut(0).deferred().listDependencies())
+        .containsExactly(createPosition(3));
+  }
+
+  /** Starts a closure of two clones with the runs 1 and 2, and a write that has seen a run. */
+  private ClosureRounds startRoundsWithClones(long seenRunId, boolean hasAllSources) {
+    List<Participant> participants = new ArrayList<>();
+    for (long runId = 1; runId <= 2; runId++) {
+      List<Long> streamIds =
+          List.of(7L, StreamIds.computeRunStreamId(7, 0), StreamIds.computeRunStreamId(7, runId));
+      participants.add(createParticipant("shard-" + runId, streamIds, DependencyToken.EMPTY));
+    }
+    participants.add(
+        createParticipant(
+            "bus", 8, DependencyToken.createToken(List.of(createPosition(seenRunId)))));
+    return new ClosureRounds(
+        CLOSURE_ID, EPOCH, participants, hasAllSources, DeferredDependencies.NONE);
+  }
+
+  private static PositionDependency createPosition(long runId) {
+    return new PositionDependency(7, runId << PositionDependency.RUN_ID_SHIFT | 1, 100);
+  }
+
+  private static long countUntrackedWrites(ClosureRounds rounds) {
+    return rounds.createCut(0).markersBySource().get("bus").findings().untrackedWriteCount();
+  }
+
+  @Test
   void noSourceProposesBeforeTheLastObservationOfThisClosure() {
     Participant bus = createParticipant("bus", true);
     Participant audit = createParticipant("audit", true);
@@ -102,12 +159,17 @@ class ClosureRoundsTest {
 
   /** Returns a source whose agent has already answered the first round. */
   private Participant createParticipant(String name, long streamId, DependencyToken dependencies) {
+    return createParticipant(name, List.of(streamId), dependencies);
+  }
+
+  private Participant createParticipant(
+      String name, List<Long> streamIds, DependencyToken dependencies) {
     Participant participant = createParticipant(name, false);
     participant.member.acceptMessage(
         new MarkerProposal(
             CLOSURE_ID,
             new Marker(EPOCH, List.of()),
-            List.of(streamId),
+            streamIds,
             dependencies.encodeBytes(),
             true,
             ClosureFindings.NONE,

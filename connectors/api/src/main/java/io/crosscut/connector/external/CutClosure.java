@@ -24,7 +24,11 @@ import java.util.Set;
  * follows it.
  */
 public interface CutClosure {
-  /** Returns the ids under which tokens name this source's streams. It is called for each cut. */
+  /**
+   * Returns the ids under which tokens name this source's streams. It is called for each cut, after
+   * {@link Source#placeMarkers}. If other servers can have the same id, the result also has {@link
+   * io.crosscut.externalclient.StreamIds#computeRunStreamId} of run 0 and of each known run.
+   */
   Set<Long> listStreamIds() throws IOException;
 
   /** Opens a reader of the tokens of the writes that {@code end} has and {@code start} lacks. */

@@ -36,6 +36,14 @@ public interface WaitSupport {
     Presence findDependency(ExternalDependency dependency);
 
     /**
+     * Returns whether {@code dependency} names a run of one of this source's servers. Other sources
+     * with the same stream id are then not asked for it.
+     */
+    default boolean claimsDependency(ExternalDependency dependency) {
+      return false;
+    }
+
+    /**
      * Returns a Unix time before which the service may have lost a write at this position, without
      * any evidence, and used the position again; empty if it cannot have.
      */

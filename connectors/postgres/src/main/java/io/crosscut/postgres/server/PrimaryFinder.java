@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Clock;
 import io.crosscut.postgres.PostgresConfig;
+import io.crosscut.postgresclient.WalHistory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -42,7 +43,8 @@ public final class PrimaryFinder implements Closeable {
   private static final long FAILED = -1;
   private static final String TIMELINE_QUERY =
       "SELECT CASE WHEN pg_is_in_recovery() THEN '0'"
-          + " ELSE left(pg_walfile_name(pg_current_wal_insert_lsn()), 8) END";
+          + " ELSE left(pg_walfile_name(pg_current_wal_insert_lsn()), 8) END, "
+          + WalHistory.RUN_ID_SQL;
 
   /** The newest answer of one server. The finder's lock guards it. */
   private final class Watcher {
@@ -51,6 +53,9 @@ public final class PrimaryFinder implements Closeable {
         Thread.ofPlatform().name("postgres-finder").daemon().unstarted(this::watchServer);
     long timeline = FAILED;
     String failure = "";
+
+    /** That of the last answer as a replica, or 0. Only the watcher's thread writes it. */
+    volatile long replicaRunId;
 
     /** The newest search that had started before the query of the answer. */
     long answeredSearch = -1;
@@ -80,7 +85,11 @@ public final class PrimaryFinder implements Closeable {
           boolean hasReplied = false;
           try (SqlConnection sql = ServerConnections.openSqlConnection(config.get(), address)) {
             while (true) {
-              long answer = Long.parseLong(sql.queryRow(TIMELINE_QUERY).getFirst(), 16);
+              List<String> row = sql.queryRow(TIMELINE_QUERY);
+              long answer = Long.parseLong(row.get(0), 16);
+              if (answer == REPLICA) {
+                replicaRunId = Long.parseLong(row.get(1));
+              }
               hasReplied = true;
               timelineListener.accept(answer);
               recordAnswer(search, answer, "");
@@ -171,6 +180,14 @@ public final class PrimaryFinder implements Closeable {
         primary.address,
         watchers.values().stream()
             .allMatch(watcher -> watcher.hasAnswered() && watcher.timeline != FAILED));
+  }
+
+  /** Returns the last run in which each server has answered as a replica. */
+  public synchronized List<Long> listReplicaRunIds() {
+    return watchers.values().stream()
+        .map(watcher -> watcher.replicaRunId)
+        .filter(runId -> runId != 0)
+        .toList();
   }
 
   /** Disconnects until the next search. */

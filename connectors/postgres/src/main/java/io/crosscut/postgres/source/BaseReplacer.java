@@ -194,7 +194,10 @@ final class BaseReplacer {
   private boolean isDue(WalPosition previous, PrimarySession session) {
     Base base = previous.bases().current();
     long walBytes = previous.lsn() - base.startLsn();
-    return walBytes >= config.get().computeNewBaseWalBytes(base.sizeBytes())
+    // A seeding whose markers have no base state has stored its files as keys, which no trim
+    // removes.
+    return !base.equals(BaseState.UNKNOWN.current())
+        && walBytes >= config.get().computeNewBaseWalBytes(base.sizeBytes())
         && walBytes >= MIN_SEGMENT_COUNT * session.getFormat().segmentBytes()
         && clock.getMonotonicNanos() - retryAtNanos >= 0;
   }

@@ -91,14 +91,11 @@ final class LiveHistory implements WalInput {
       throw new IOException("the streamed WAL lacks the message that the agent has just committed");
     }
     rememberProbe(probe);
-    WalPosition end =
-        previous == null
-            ? probe.getEndPosition()
-            : new WalPosition(probe.endLsn(), probe, previous.runEnds(), previous.bases());
+    WalPosition end = previous == null ? probe.getEndPosition() : previous.withProbe(probe);
     for (RunEnd newEnd : newEnds) {
       end = end.addRunEnd(newEnd);
     }
-    return end;
+    return end.addReplicaRuns(finder.listReplicaRunIds());
   }
 
   /**

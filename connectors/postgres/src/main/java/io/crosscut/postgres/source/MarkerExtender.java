@@ -78,6 +78,10 @@ final class MarkerExtender {
 
   /** Returns whether the server's WAL up to {@code lsn} can be that which a client has seen. */
   private boolean isOnTimeline(long lsn, WalHistory seen) throws IOException {
+    if (seen.timeline() == 0) {
+      // A wrapper that names no run also reports no timeline for a replica.
+      return true;
+    }
     OptionalLong endLsn = history.getSession().getHistory().findEndLsn(seen.timeline());
     return endLsn.isPresent() && (seen.isReplica() || lsn <= endLsn.getAsLong());
   }

@@ -28,7 +28,6 @@ import io.crosscut.postgres.server.SlotKeeper;
 import io.crosscut.postgres.server.SqlConnection;
 import io.crosscut.postgres.wal.TokenScanner;
 import io.crosscut.postgres.wal.WalPosition;
-import io.crosscut.postgresclient.PostgresTokens;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -64,6 +63,7 @@ public final class PostgresSource
   private final Disk disk;
   private final TokenScanner tokens = new TokenScanner();
   private long lastProposedEpoch;
+  private @Nullable WalPosition lastProposal;
 
   /** Contacts no server. */
   public PostgresSource(Supplier<PostgresConfig> config, UUID clusterId, Clock clock, Disk disk) {
@@ -131,6 +131,7 @@ public final class PostgresSource
     if (start != null) {
       end = end.withBases(bases.proposeState(start, history.getSession()));
     }
+    lastProposal = end;
     lastProposedEpoch = Math.max(lastProposedEpoch, lastEpoch);
     return LongStream.rangeClosed(firstEpoch, lastEpoch).mapToObj(end::createMarker).toList();
   }
@@ -203,7 +204,7 @@ public final class PostgresSource
 
   @Override
   public Set<Long> listStreamIds() throws IOException {
-    return Set.of(PostgresTokens.computeStreamId(history.getSession().getSystemIdentifier()));
+    return (lastProposal == null ? history.readEndPosition(null) : lastProposal).listStreamIds();
   }
 
   @Override

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param addedParts the last parts of {@code next}, which the previous closure's marker lacks
  */
 public record BaseState(Base current, @Nullable Base next, List<BlobReference> addedParts) {
-  /** That of a position which is no marker. */
+  /** That of a position which is no marker, and of the generations that started in format 1. */
   public static final BaseState UNKNOWN = createSeeded(0, 0);
 
   /**

@@ -4,24 +4,38 @@ import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.externalclient.StreamIds;
 import io.crosscut.platform.codec.ByteReader;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
+import io.crosscut.postgresclient.PostgresTokens;
 import io.crosscut.postgresclient.WalHistory;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
 
 /**
  * The end of a WAL record.
  *
  * @param probe at or after {@code lsn}; a server that has it also has the same WAL before it
  * @param runEnds the newest ends of runs between the base backup and {@code probe}, oldest first
+ * @param replicaRunIds the present and the newest earlier runs of the replicas, oldest first
  */
-public record WalPosition(long lsn, Probe probe, List<RunEnd> runEnds, BaseState bases) {
-  private static final int FORMAT_VERSION = 1;
+public record WalPosition(
+    long lsn, Probe probe, List<RunEnd> runEnds, List<Long> replicaRunIds, BaseState bases) {
+  private static final int FORMAT_VERSION = 2;
+
+  /** Its positions have no runs and no base state. */
+  private static final int FIRST_FORMAT_VERSION = 1;
+
+  private static final int MAX_EARLIER_REPLICA_RUN_COUNT = 8;
   private static final int MAX_RUN_END_COUNT = 8;
 
   /**
@@ -56,7 +70,7 @@ public record WalPosition(long lsn, Probe probe, List<RunEnd> runEnds, BaseState
     }
 
     public WalPosition getEndPosition() {
-      return new WalPosition(endLsn, this, List.of(), BaseState.UNKNOWN);
+      return new WalPosition(endLsn, this, List.of(), List.of(), BaseState.UNKNOWN);
     }
   }
 
@@ -68,11 +82,14 @@ public record WalPosition(long lsn, Probe probe, List<RunEnd> runEnds, BaseState
     ByteReader input = new ByteReader(position.bytes(), 0, position.bytes().length);
     try {
       int version = input.readByte();
-      if (version != FORMAT_VERSION) {
+      if (version != FORMAT_VERSION && version != FIRST_FORMAT_VERSION) {
         throw new CorruptDataException("a PostgreSQL position has the unknown version " + version);
       }
       long lsn = input.readVarLong();
-      Probe probe = readProbe(input, lsn);
+      Probe probe = readProbe(input, lsn, version);
+      if (version == FIRST_FORMAT_VERSION) {
+        return probe.getEndPosition().withLsn(lsn);
+      }
       List<RunEnd> runEnds = new ArrayList<>();
       for (int count = input.readByte(); count > 0; count--) {
         runEnds.add(
@@ -83,16 +100,22 @@ public record WalPosition(long lsn, Probe probe, List<RunEnd> runEnds, BaseState
                 input.readByte() != 0,
                 input.readByte() != 0));
       }
-      return new WalPosition(lsn, probe, List.copyOf(runEnds), BaseState.readFrom(input));
+      List<Long> replicaRunIds = new ArrayList<>();
+      for (int count = input.readVarInt(); count > 0; count--) {
+        replicaRunIds.add(input.readVarLong());
+      }
+      return new WalPosition(
+          lsn, probe, List.copyOf(runEnds), List.copyOf(replicaRunIds), BaseState.readFrom(input));
     } catch (CorruptDataException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static Probe readProbe(ByteReader input, long lsn) throws CorruptDataException {
+  private static Probe readProbe(ByteReader input, long lsn, int version)
+      throws CorruptDataException {
     long systemIdentifier = input.readLong();
     long timeline = input.readVarLong();
-    long runId = input.readVarLong();
+    long runId = version == FIRST_FORMAT_VERSION ? 0 : input.readVarLong();
     long endLsn = lsn + input.readVarLong();
     long nonce = input.readLong();
     int replication = input.readByte() & 0xff;
@@ -120,6 +143,8 @@ public record WalPosition(long lsn, Probe probe, List<RunEnd> runEnds, BaseState
           .writeByte(end.isReplicaAhead() ? 1 : 0)
           .writeByte(end.hasAsynchronousSetting() ? 1 : 0);
     }
+    output.writeVarLong(replicaRunIds.size());
+    replicaRunIds.forEach(output::writeVarLong);
     bases.writeTo(output);
     return new Position(Arrays.copyOf(output.getArray(), output.getSize()));
   }
@@ -135,15 +160,43 @@ public record WalPosition(long lsn, Probe probe, List<RunEnd> runEnds, BaseState
     if (ends.size() > MAX_RUN_END_COUNT) {
       ends.removeFirst();
     }
-    return new WalPosition(lsn, probe, List.copyOf(ends), bases);
+    return new WalPosition(lsn, probe, List.copyOf(ends), replicaRunIds, bases);
+  }
+
+  /** Returns a copy that also has the present runs of the replicas, and forgets the oldest ones. */
+  public WalPosition addReplicaRuns(Collection<Long> presentRunIds) {
+    SequencedSet<Long> runIds = new LinkedHashSet<>(replicaRunIds);
+    presentRunIds.forEach(runIds::addLast);
+    while (runIds.size() > presentRunIds.size() + MAX_EARLIER_REPLICA_RUN_COUNT) {
+      runIds.removeFirst();
+    }
+    return new WalPosition(lsn, probe, runEnds, List.copyOf(runIds), bases);
+  }
+
+  /** Returns a copy at the end of {@code newProbe}. */
+  public WalPosition withProbe(Probe newProbe) {
+    return new WalPosition(newProbe.endLsn, newProbe, runEnds, replicaRunIds, bases);
+  }
+
+  /**
+   * Returns the stream id, and the ids of the runs that distinguish this source from its clones.
+   */
+  public Set<Long> listStreamIds() {
+    long streamId = PostgresTokens.computeStreamId(probe.systemIdentifier);
+    List<Long> runIds = new ArrayList<>(List.of(0L, probe.runId));
+    runIds.addAll(replicaRunIds);
+    runEnds.forEach(end -> runIds.add(end.runId()));
+    Set<Long> ids = new HashSet<>(Set.of(streamId));
+    runIds.forEach(runId -> ids.add(StreamIds.computeRunStreamId(streamId, runId)));
+    return ids;
   }
 
   public WalPosition withLsn(long newLsn) {
-    return new WalPosition(newLsn, probe, runEnds, bases);
+    return new WalPosition(newLsn, probe, runEnds, replicaRunIds, bases);
   }
 
   public WalPosition withBases(BaseState newBases) {
-    return new WalPosition(lsn, probe, runEnds, newBases);
+    return new WalPosition(lsn, probe, runEnds, replicaRunIds, newBases);
   }
 
   /** Returns whether a cut that ends here has all commits that {@code dependency} stands for. */

@@ -241,9 +241,12 @@ public final class ClosedMarkerWriter implements MarkerWriter {
           observeEnds(request, coordinator);
       case ProposeMarker request when isProposing && request.joinId() == joinId ->
           acceptRequest(request, coordinator);
-      case ExtendMarker(long closureId, byte[] required)
+      case ExtendMarker(long closureId, byte[] required, boolean isAmbiguous)
           when closure != null && closure.request.closureId() == closureId ->
-          runRound(requireNonNull(closure), DependencyToken.decodeBytes(required).dependencies());
+          runRound(
+              requireNonNull(closure),
+              DependencyToken.decodeBytes(required).dependencies(),
+              isAmbiguous);
       default -> {}
     }
     advanceState();
@@ -358,18 +361,18 @@ public final class ClosedMarkerWriter implements MarkerWriter {
         && current.request.lastEpoch() <= follower.getLastEndedEpoch()) {
       current.isStarted = true;
       source.recordProposal(current.request.lastEpoch());
-      runRound(current, List.of());
+      runRound(current, List.of(), /* isAmbiguous= */ false);
     }
   }
 
-  private void runRound(Closure current, List<ExternalDependency> required) {
+  private void runRound(Closure current, List<ExternalDependency> required, boolean isAmbiguous) {
     context
         .access()
         .submit(
             () ->
                 current.isReplaced
                     ? Optional.<MarkerProposal>empty()
-                    : computeProposal(current, required),
+                    : computeProposal(current, required, isAmbiguous),
             proposal -> {
               if (!current.isReplaced) {
                 proposal.ifPresentOrElse(current.leader, this::joinClosure);
@@ -384,7 +387,7 @@ public final class ClosedMarkerWriter implements MarkerWriter {
 
   /** Runs on the source thread. */
   private Optional<MarkerProposal> computeProposal(
-      Closure current, List<ExternalDependency> required) throws IOException {
+      Closure current, List<ExternalDependency> required, boolean isAmbiguous) throws IOException {
     if (current.proposer == null) {
       MarkerEntry previous = requireNonNull(context.journal().getLastEntry());
       if (previous.getEpoch() != current.request.firstEpoch() - 1) {
@@ -394,7 +397,8 @@ public final class ClosedMarkerWriter implements MarkerWriter {
       verifyJournal(current.request);
       current.proposer = new MarkerProposer(context.source(), source, current.request, previous);
     }
-    return Optional.of(current.proposer.runRound(required, context.progress().shippedEpoch));
+    return Optional.of(
+        current.proposer.runRound(required, isAmbiguous, context.progress().shippedEpoch));
   }
 
   /** Runs on the source thread. Compares the journal with the leader's last marker. */

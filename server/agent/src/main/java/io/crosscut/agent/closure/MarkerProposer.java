@@ -97,8 +97,14 @@ final class MarkerProposer {
   }
 
   /** Raises the marker to include {@code required}, and returns the reply of this round. */
-  MarkerProposal runRound(List<ExternalDependency> required, long shippedEpoch) throws IOException {
-    includeDependencies(required);
+  MarkerProposal runRound(List<ExternalDependency> required, boolean isAmbiguous, long shippedEpoch)
+      throws IOException {
+    if (isAmbiguous) {
+      // The leader has counted each of them as an untracked write.
+      raiseMarker(closure.extendMarker(proposedMarker, required).marker());
+    } else {
+      includeDependencies(required);
+    }
     if (needsAllItems) {
       ItemListing listing = closure.extendToAllItems(proposedMarker);
       raiseMarker(listing.marker());

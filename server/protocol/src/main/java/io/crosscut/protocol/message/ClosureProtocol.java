@@ -91,8 +91,14 @@ public sealed interface ClosureProtocol extends ProtocolMessage {
       @Nullable Position observedEnds)
       implements ClosureProtocol {}
 
-  /** From the leader: asks to include {@code required}, and to report further dependencies. */
-  record ExtendMarker(long closureId, byte[] required) implements ClosureProtocol {}
+  /**
+   * From the leader: asks to include {@code required}, and to report further dependencies.
+   *
+   * @param isAmbiguous whether {@code required} can be on another source with the same stream id,
+   *     so that a dependency that this source lacks is no finding
+   */
+  record ExtendMarker(long closureId, byte[] required, boolean isAmbiguous)
+      implements ClosureProtocol {}
 
   /**
    * The one reply to each {@link ProposeMarker} and {@link ExtendMarker}.

@@ -11,6 +11,7 @@ import io.crosscut.externalclient.WaitToken;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +57,12 @@ public record DependencyRules(
       return createResult(
           State.UNPROVEN, "the token does not name all that its context has seen; " + REMEDY);
     }
+    boolean isDecisive = followsRequest || isFinal;
     Map<Presence, String> subjects = new EnumMap<>(Presence.class);
     waitToken
         .token()
         .dependencies()
-        .forEach(dependency -> addSubject(waitToken, dependency, subjects));
+        .forEach(dependency -> addSubject(waitToken, dependency, isDecisive, subjects));
     if (isFinal && !followsExport(waitToken)) {
       // The token can also be of the promoted services, which have no cut yet.
       return createResult(
@@ -91,7 +93,6 @@ public record DependencyRules(
           "the token is too old: the service has deleted %s, perhaps before the backup had it"
               .formatted(subjects.get(Presence.EXPIRED)));
     }
-    boolean isDecisive = followsRequest || isFinal;
     if (isDecisive && subjects.containsKey(Presence.FOREIGN)) {
       return createResult(
           State.INVALID,
@@ -121,26 +122,38 @@ public record DependencyRules(
 
   /**
    * Puts the first dependency of each kind that the cut does not have into {@code subjects}.
-   * Servers that were cloned from one backup share a stream id, so every source with that id must
-   * have it.
+   * Servers that were cloned from one image share a stream id. Unless a source claims the
+   * dependency, every source with that id must have it.
    */
   private void addSubject(
-      WaitToken waitToken, ExternalDependency dependency, Map<Presence, String> subjects) {
-    boolean isForeign = true;
-    for (Map.Entry<String, MarkerContent> source : contentsBySource.entrySet()) {
+      WaitToken waitToken,
+      ExternalDependency dependency,
+      boolean isDecisive,
+      Map<Presence, String> subjects) {
+    List<Map.Entry<String, MarkerContent>> candidates =
+        contentsBySource.entrySet().stream()
+            .filter(source -> source.getValue().findDependency(dependency) != Presence.FOREIGN)
+            .toList();
+    List<Map.Entry<String, MarkerContent>> owners =
+        candidates.stream()
+            .filter(source -> source.getValue().claimsDependency(dependency))
+            .toList();
+    // A later cut can claim a run that has started after this one.
+    boolean awaitsClaim = owners.isEmpty() && candidates.size() > 1 && !isDecisive;
+    for (Map.Entry<String, MarkerContent> source : owners.isEmpty() ? candidates : owners) {
       Presence presence = source.getValue().findDependency(dependency);
       if (presence == Presence.PRESENT
           && source.getValue().findPossibleLossMs(dependency).stream()
               .anyMatch(lossMs -> !startsAfter(waitToken, lossMs))) {
         presence = Presence.UNVERIFIABLE;
       }
-      isForeign &= presence == Presence.FOREIGN;
-      if (presence != Presence.FOREIGN && presence != Presence.PRESENT) {
+      if (presence != Presence.PRESENT) {
         subjects.computeIfAbsent(
-            presence, _ -> describeDependency(dependency) + " of source '" + source.getKey() + "'");
+            awaitsClaim ? Presence.DELAYED : presence,
+            _ -> describeDependency(dependency) + " of source '" + source.getKey() + "'");
       }
     }
-    if (isForeign) {
+    if (candidates.isEmpty()) {
       subjects.computeIfAbsent(
           Presence.FOREIGN, _ -> "stream %016x".formatted(dependency.streamId()));
     }

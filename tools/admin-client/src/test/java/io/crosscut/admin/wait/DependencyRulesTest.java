@@ -95,6 +95,33 @@ class DependencyRulesTest {
   }
 
   @Test
+  void onlyTheCloneThatClaimsAPositionDecidesAndAnUnclaimedOneWaitsForALaterCut() {
+    MarkerContent owner =
+        new MarkerContent() {
+          @Override
+          public Presence findDependency(ExternalDependency dependency) {
+            return Presence.PRESENT;
+          }
+
+          @Override
+          public boolean claimsDependency(ExternalDependency dependency) {
+            return true;
+          }
+        };
+    MarkerContent clone = _ -> Presence.UNVERIFIABLE;
+    DependencyRules claimed =
+        new DependencyRules(
+            7, Map.of("clone", clone, "ledger", owner), ENDED_AT_MS, false, false, null);
+    DependencyRules unclaimed =
+        new DependencyRules(
+            7, Map.of("clone", clone, "ledger", clone), ENDED_AT_MS, false, false, null);
+
+    assertThat(claimed.evaluateToken(createToken(0), false).state()).isEqualTo(State.SAVED);
+    assertThat(unclaimed.evaluateToken(createToken(0), false).state()).isEqualTo(State.PENDING);
+    assertThat(unclaimed.evaluateToken(createToken(0), true).state()).isEqualTo(State.UNPROVEN);
+  }
+
+  @Test
   void finalCutConfirmsNoTokenThatCanBeOfThePromotedServices() {
     DependencyRules rules = createRules(Presence.PRESENT, true, null);
 
