@@ -9,8 +9,6 @@ import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.PrivateFiles;
 import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.codec.CorruptDataException;
-import io.crosscut.platform.codec.Json;
-import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.postgres.wal.Lsn;
 import io.crosscut.postgres.wal.TimelineHistory;
 import io.crosscut.postgres.wal.WalCopier;
@@ -18,7 +16,6 @@ import io.crosscut.postgres.wal.WalFormat;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,7 +26,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /**
  * A source's stream as files: an agent's spooled base backup, or a restore in progress. No server
@@ -39,16 +35,19 @@ import tools.jackson.core.JacksonException;
  * files/      the seeding's base backup, or a later one once it is extracted
  * parts/      the blobs of the later ones
  * wal/LSN     the WAL segment that starts at LSN, up to where it was written
- * wal-index   the end of each WAL entry, in 8 bytes
+ * file-index  a {@link FileEntry} for each directory and chunk of the seeding's base backup
+ * wal-index   the end of each WAL entry in 8 bytes, and its checksum in 4
  * state.json  what {@link #syncState} has made durable
  * </pre>
  *
  * <p>Every write has a fixed file and offset. So after a crash, repeating the writes since the
  * durable state overwrites whatever part of them has survived.
  */
-public final class BackupDirectory implements BaseFiles, MutationVisitor, Closeable {
+public final class BackupDirectory implements MutationVisitor, Closeable {
   /** In the base backup, it has a subdirectory for each tablespace's OID. */
   public static final String TABLESPACE_DIRECTORY = "crosscut_tablespaces";
+
+  static final int WAL_INDEX_ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
   private static final String STATE_FILE = "state.json";
 
@@ -65,6 +64,8 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
       @Nullable String base,
       SortedMap<String, BlobReference> partsByKey,
       int extractedPartCount,
+      long fileIndexBytes,
+      long fileBytes,
       long walStartLsn,
       long walEndLsn,
       long walEntryCount,
@@ -74,6 +75,7 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
   private final Path root;
   private final CachedFile dataFile = new CachedFile();
   private final CachedFile indexFile = new CachedFile();
+  private final CachedFile fileIndex = new CachedFile();
   private final Set<Path> unsyncedDirectories = new HashSet<>();
   private final Set<Path> unsyncedFiles = new HashSet<>();
   private final RestoredParts parts;
@@ -84,6 +86,8 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
 
   private @Nullable String base;
   private int extractedPartCount;
+  private long fileIndexBytes;
+  private long fileBytes;
   private @Nullable String server;
   private @Nullable String timelines;
   private @Nullable ServerDescription description;
@@ -100,12 +104,14 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
     PrivateFiles.createDirectories(root);
     disk.syncDirectory(root.toAbsolutePath().resolve(".."));
     if (disk.exists(root.resolve(STATE_FILE))) {
-      State state = readState(root.resolve(STATE_FILE));
+      State state = StateFile.readState(root.resolve(STATE_FILE));
       server = state.server;
       timelines = state.timelines;
       base = state.base;
       partsByKey.putAll(state.partsByKey);
       extractedPartCount = state.extractedPartCount;
+      fileIndexBytes = state.fileIndexBytes;
+      fileBytes = state.fileBytes;
       walStartLsn = state.walStartLsn;
       walEndLsn = state.walEndLsn;
       walEntryCount = state.walEntryCount;
@@ -129,6 +135,10 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
     return root.resolve("wal-index");
   }
 
+  Path getFileIndexFile() {
+    return root.resolve("file-index");
+  }
+
   State getState() {
     return new State(
         server,
@@ -136,6 +146,8 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
         base,
         partsByKey,
         extractedPartCount,
+        fileIndexBytes,
+        fileBytes,
         walStartLsn,
         walEndLsn,
         walEntryCount,
@@ -179,7 +191,6 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
     this.progress = progress;
   }
 
-  @Override
   public void requireFreeBytes(long requiredBytes) throws IOException {
     requireFreeBytes(disk, root, requiredBytes);
   }
@@ -194,46 +205,43 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
   }
 
   @Override
-  public void createDirectory(String path) throws IOException {
-    Path directory = resolvePath(path);
-    PrivateFiles.createDirectories(directory);
-    unsyncedDirectories.add(directory);
-    unsyncedDirectories.add(directory.getParent());
-  }
-
-  @Override
-  public void writeFile(String path, long offset, ByteBuffer content) throws IOException {
-    dataFile.writeBytes(resolvePath(path), offset, content);
-  }
-
-  @Override
   public void put(ByteBuffer key, ByteBuffer value) throws IOException {
-    byte[] keyBytes = new byte[key.remaining()];
-    key.duplicate().get(keyBytes);
-    String text = new String(keyBytes, UTF_8);
-    if (text.equals(BackupKeys.SERVER)) {
-      server = UTF_8.decode(value.duplicate()).toString();
-      description = ServerDescription.decodeJson(server);
-    } else if (text.equals(BackupKeys.TIMELINES)) {
-      timelines = UTF_8.decode(value.duplicate()).toString();
-    } else if (text.equals(BackupKeys.BASE)) {
-      base = UTF_8.decode(value.duplicate()).toString();
-    } else {
-      String path = text.substring(0, Math.max(0, text.indexOf('\0')));
-      int offsetIndex = path.getBytes(UTF_8).length + 1;
-      switch (keyBytes.length - offsetIndex) {
-        case 0 -> createDirectory(path);
-        case Long.BYTES ->
-            writeFile(path, ByteBuffer.wrap(keyBytes).getLong(offsetIndex), value.duplicate());
-        default -> throw createRecordError("an invalid key");
+    switch (UTF_8.decode(key.duplicate()).toString()) {
+      case BackupKeys.SERVER -> {
+        server = UTF_8.decode(value.duplicate()).toString();
+        description = ServerDescription.decodeJson(server);
       }
+      case BackupKeys.TIMELINES -> timelines = UTF_8.decode(value.duplicate()).toString();
+      case BackupKeys.BASE -> base = UTF_8.decode(value.duplicate()).toString();
+      default -> writeFileEntry(FileEntry.NO_OFFSET, key, value);
+    }
+  }
+
+  private void writeFileEntry(long offset, ByteBuffer key, ByteBuffer content) throws IOException {
+    Path path = resolvePath(BackupKeys.decodePath(key));
+    ByteBuffer suffix = BackupKeys.sliceSuffix(key);
+    switch (suffix.remaining()) {
+      case 0 -> {
+        PrivateFiles.createDirectories(path);
+        unsyncedDirectories.add(path);
+        unsyncedDirectories.add(path.getParent());
+      }
+      case Long.BYTES -> dataFile.writeBytes(path, suffix.getLong(), content.duplicate());
+      default -> throw createRecordError("an invalid key");
+    }
+    // The parts of a later base backup have their own hashes.
+    if (base == null) {
+      ByteBuffer entry = FileEntry.createEntry(offset, key, content).encodeEntry();
+      fileIndex.writeBytes(getFileIndexFile(), fileIndexBytes, entry.duplicate());
+      fileIndexBytes += entry.remaining();
+      fileBytes += content.remaining();
     }
   }
 
   @Override
   public void append(long lsn, ByteBuffer key, ByteBuffer value) throws IOException {
     if (key.hasRemaining()) {
-      put(key, value);
+      writeFileEntry(lsn, key, value);
       return;
     }
     if (walEntryCount == 0) {
@@ -254,8 +262,11 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
     walEndLsn += value.remaining();
     indexFile.writeBytes(
         getIndexFile(),
-        walEntryCount++ * Long.BYTES,
-        ByteBuffer.allocate(Long.BYTES).putLong(0, walEndLsn));
+        walEntryCount++ * WAL_INDEX_ENTRY_BYTES,
+        ByteBuffer.allocate(WAL_INDEX_ENTRY_BYTES)
+            .putLong(walEndLsn)
+            .putInt(FileEntry.computeChecksum(lsn, key, value))
+            .flip());
   }
 
   @Override
@@ -316,8 +327,7 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
     }
     unsyncedFiles.clear();
     unsyncedDirectories.clear();
-    AtomicFiles.replace(
-        disk, root.resolve(STATE_FILE), ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(getState())));
+    StateFile.writeState(disk, root.resolve(STATE_FILE), getState());
     deleteObsoleteFiles();
   }
 
@@ -353,6 +363,7 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
     try (ResourceStack files = new ResourceStack()) {
       files.add(dataFile);
       files.add(indexFile);
+      files.add(fileIndex);
     }
   }
 
@@ -361,7 +372,7 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
   }
 
   /** A path comes from the network, so it must not lead out of the directory. */
-  private Path resolvePath(String path) throws IOException {
+  Path resolvePath(String path) throws IOException {
     for (String name : path.split("/", -1)) {
       if (name.isEmpty() || name.equals(".") || name.equals("..")) {
         throw createRecordError("the path '" + path + "'");
@@ -371,14 +382,6 @@ public final class BackupDirectory implements BaseFiles, MutationVisitor, Closea
       return getFilesDirectory().resolve(path);
     } catch (InvalidPathException e) {
       throw new IOException("cannot create the file '" + path + "'; use a UTF-8 locale", e);
-    }
-  }
-
-  private static State readState(Path file) throws IOException {
-    try {
-      return Json.MAPPER.readValue(Files.readAllBytes(file), State.class);
-    } catch (JacksonException e) {
-      throw new CorruptDataException(file + " is damaged: " + e.getOriginalMessage());
     }
   }
 

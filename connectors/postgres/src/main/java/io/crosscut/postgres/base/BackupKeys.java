@@ -23,6 +23,18 @@ public final class BackupKeys {
 
   private BackupKeys() {}
 
+  /** Returns the path in the key of a directory or a chunk; empty if the key has none. */
+  static String decodePath(ByteBuffer key) {
+    String text = UTF_8.decode(key.duplicate()).toString();
+    return text.substring(0, Math.max(0, text.indexOf('\0')));
+  }
+
+  /** Returns what follows the path: nothing for a directory, and the offset for a chunk. */
+  static ByteBuffer sliceSuffix(ByteBuffer key) {
+    int pathBytes = Math.min(key.remaining(), encodeDirectoryKey(decodePath(key)).remaining());
+    return key.slice(key.position() + pathBytes, key.remaining() - pathBytes);
+  }
+
   static String formatPartKey(UUID blobId) {
     return "\0part/%016x/%08x"
         .formatted(blobId.getMostSignificantBits(), blobId.getLeastSignificantBits());

@@ -15,29 +15,19 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Queue;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a {@link BackupDirectory} as mutations, in the order of a snapshot. */
+/** Reads a {@link BackupDirectory} as mutations, in the order of a snapshot, and checks them. */
 public final class BackupScanner {
-  private record Entry(String path, boolean isDirectory, long sizeBytes) {}
-
   private final Disk disk;
   private final BackupDirectory directory;
   private final BackupDirectory.State state;
   private final Queue<Mutations> metadata = new ArrayDeque<>();
-  private final Queue<Entry> entries = new ArrayDeque<>();
   private final ByteBuffer buffer = ByteBuffer.allocate(BackupKeys.CHUNK_BYTES);
   private final long totalBytes;
-  private long fileOffset;
-  private long fileEntryCount;
+  private long fileIndexOffset;
   private long walEntryIndex;
   private long walLsn;
 
@@ -51,16 +41,16 @@ public final class BackupScanner {
         .forEach((key, part) -> metadata.add(visitor -> visitor.putBlob(UTF_8.encode(key), part)));
     addMetadata(BackupKeys.SERVER, state.server());
     addMetadata(BackupKeys.TIMELINES, state.timelines());
-    if (state.base() == null) {
-      entries.addAll(listEntries(directory.getFilesDirectory()));
-    } else {
+    if (state.base() != null) {
+      fileIndexOffset = state.fileIndexBytes();
       metadata.add(visitor -> visitor.trim(state.walStartLsn()));
-      while (walEntryIndex < state.walEntryCount() && readEntryEnd() <= state.walStartLsn()) {
+      while (walEntryIndex < state.walEntryCount()
+          && readWalIndexEntry().getLong() <= state.walStartLsn()) {
         walEntryIndex++;
       }
     }
     walLsn = state.walStartLsn();
-    totalBytes = entries.stream().mapToLong(Entry::sizeBytes).sum() + state.walEndLsn() - walLsn;
+    totalBytes = (state.base() == null ? state.fileBytes() : 0) + state.walEndLsn() - walLsn;
   }
 
   /** Returns the size of the files and the WAL. */
@@ -69,60 +59,86 @@ public final class BackupScanner {
   }
 
   public boolean hasNextMutation() {
-    return !metadata.isEmpty() || !entries.isEmpty() || walEntryIndex < state.walEntryCount();
+    return !metadata.isEmpty()
+        || fileIndexOffset < state.fileIndexBytes()
+        || walEntryIndex < state.walEntryCount();
   }
 
   public void visitNextMutation(MutationVisitor visitor) throws IOException {
     if (!metadata.isEmpty()) {
       metadata.remove().visitMutations(visitor);
-    } else if (!entries.isEmpty()) {
-      visitEntry(entries.element(), visitor);
+    } else if (fileIndexOffset < state.fileIndexBytes()) {
+      visitFileEntry(visitor);
     } else {
       visitWal(visitor);
     }
   }
 
-  /** The files are entries below the first LSN, so the trim for the next base removes them. */
-  private void visitEntry(Entry entry, MutationVisitor visitor) throws IOException {
-    long offset = fileEntryCount++;
-    if (state.walEntryCount() > 0 && offset >= state.walStartLsn()) {
-      throw new IOException("the base backup has more chunks than its first LSN, " + offset);
+  private void visitFileEntry(MutationVisitor visitor) throws IOException {
+    Path indexFile = directory.getFileIndexFile();
+    int keyBytes = readBytes(indexFile, fileIndexOffset, Integer.BYTES).getInt();
+    requireIntact(
+        keyBytes > 0 && keyBytes < BackupKeys.CHUNK_BYTES / 2, indexFile, fileIndexOffset);
+    FileEntry entry =
+        FileEntry.decodeEntry(
+            readBytes(indexFile, fileIndexOffset, FileEntry.HEADER_BYTES + keyBytes));
+    Path path = directory.resolvePath(BackupKeys.decodePath(entry.key()));
+    ByteBuffer suffix = BackupKeys.sliceSuffix(entry.key());
+    boolean isChunk = suffix.remaining() == Long.BYTES;
+    long fileOffset = isChunk ? suffix.getLong() : 0;
+    requireIntact(
+        fileOffset >= 0
+            && entry.contentBytes() >= 0
+            && entry.contentBytes() <= BackupKeys.CHUNK_BYTES,
+        indexFile,
+        fileIndexOffset);
+    if (!(isChunk ? Files.isRegularFile(path) : Files.isDirectory(path))) {
+      throw new CorruptDataException(path + " is missing");
     }
-    if (entry.isDirectory) {
-      visitor.append(offset, BackupKeys.encodeDirectoryKey(entry.path), ByteBuffer.allocate(0));
+    ByteBuffer content =
+        isChunk ? readBytes(path, fileOffset, entry.contentBytes()) : ByteBuffer.allocate(0);
+    requireIntact(
+        FileEntry.createEntry(entry.offset(), entry.key(), content).equals(entry),
+        path,
+        fileOffset);
+    fileIndexOffset += FileEntry.HEADER_BYTES + keyBytes;
+    if (entry.offset() == FileEntry.NO_OFFSET) {
+      visitor.put(entry.key(), content);
     } else {
-      int length = (int) Math.min(BackupKeys.CHUNK_BYTES, entry.sizeBytes - fileOffset);
-      visitor.append(
-          offset,
-          BackupKeys.encodeChunkKey(entry.path, fileOffset),
-          readBytes(directory.getFilesDirectory().resolve(entry.path), fileOffset, length));
-      fileOffset += length;
-    }
-    if (fileOffset == entry.sizeBytes) {
-      fileOffset = 0;
-      entries.remove();
+      visitor.append(entry.offset(), entry.key(), content);
     }
   }
 
   private void visitWal(MutationVisitor visitor) throws IOException {
     WalFormat format = directory.getServerDescription().walFormat();
-    long endLsn = readEntryEnd();
+    ByteBuffer indexEntry = readWalIndexEntry();
+    long endLsn = indexEntry.getLong();
+    int checksum = indexEntry.getInt();
+    requireIntact(
+        endLsn > walLsn && endLsn - walLsn <= WalCopier.BLOCK_BYTES,
+        directory.getIndexFile(),
+        walEntryIndex * BackupDirectory.WAL_INDEX_ENTRY_BYTES);
     walEntryIndex++;
-    if (endLsn <= walLsn || endLsn - walLsn > WalCopier.BLOCK_BYTES) {
-      throw new CorruptDataException(directory.getIndexFile() + " is damaged");
-    }
-    visitor.append(
-        walLsn,
-        ByteBuffer.allocate(0),
-        readBytes(
-            directory.getSegmentFile(format.getSegmentStart(walLsn)),
-            walLsn % format.segmentBytes(),
-            (int) (endLsn - walLsn)));
+    Path segment = directory.getSegmentFile(format.getSegmentStart(walLsn));
+    long segmentOffset = walLsn % format.segmentBytes();
+    ByteBuffer key = ByteBuffer.allocate(0);
+    ByteBuffer content = readBytes(segment, segmentOffset, (int) (endLsn - walLsn));
+    requireIntact(
+        FileEntry.computeChecksum(walLsn, key, content) == checksum, segment, segmentOffset);
+    visitor.append(walLsn, key, content);
     walLsn = endLsn;
   }
 
-  private long readEntryEnd() throws IOException {
-    return readBytes(directory.getIndexFile(), walEntryIndex * Long.BYTES, Long.BYTES).getLong();
+  private ByteBuffer readWalIndexEntry() throws IOException {
+    int entryBytes = BackupDirectory.WAL_INDEX_ENTRY_BYTES;
+    return readBytes(directory.getIndexFile(), walEntryIndex * entryBytes, entryBytes);
+  }
+
+  private static void requireIntact(boolean condition, Path path, long offset)
+      throws CorruptDataException {
+    if (!condition) {
+      throw new CorruptDataException(path + " fails its checksum at offset " + offset);
+    }
   }
 
   private ByteBuffer readBytes(Path path, long offset, int length) throws IOException {
@@ -138,23 +154,5 @@ public final class BackupScanner {
     if (value != null) {
       metadata.add(visitor -> visitor.put(UTF_8.encode(key), UTF_8.encode(value)));
     }
-  }
-
-  private static List<Entry> listEntries(Path root) throws IOException {
-    List<Entry> entries = new ArrayList<>();
-    try (Stream<Path> paths = Files.walk(root)) {
-      for (Path path : paths.skip(1).toList()) {
-        BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-        boolean isDirectory = attributes.isDirectory();
-        entries.add(
-            new Entry(
-                root.relativize(path).toString(),
-                isDirectory,
-                isDirectory ? 0 : attributes.size()));
-      }
-    }
-    entries.sort(
-        Comparator.comparing(entry -> entry.path.getBytes(UTF_8), Arrays::compareUnsigned));
-    return entries;
   }
 }

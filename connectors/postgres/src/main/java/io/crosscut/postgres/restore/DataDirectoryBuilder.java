@@ -58,36 +58,45 @@ final class DataDirectoryBuilder {
     // An extended marker can name a timeline that starts after it.
     TimelineHistory history = backup.getHistory();
     history = history.truncateAt(history.findTimelineAt(backup.getWalEndLsn() - 1));
-    writeSettings(address, history.timeline());
+    RestoredWal wal = new RestoredWal(disk, backup, history);
+    writeSettings(address, history.timeline(), wal.readChangedLimits());
     if (origin != null) {
       writeFile(PostgresRebuild.SETTINGS_FILE, PostgresRebuild.formatSetting(origin));
     }
     linkTablespaces(dataDirectory);
-    moveSegments(history);
+    moveSegments(wal, history);
     Files.setPosixFilePermissions(files, PosixFilePermissions.fromString("rwx------"));
     disk.syncDirectory(files);
     disk.rename(files, dataDirectory);
     disk.syncDirectory(dataDirectory.toAbsolutePath().resolve(".."));
   }
 
-  private void writeSettings(Address address, long timeline) throws IOException {
-    // The recovery file is written after the originals are renamed, and before their replacements.
-    if (!disk.exists(files.resolve(RECOVERY_FILE))) {
+  private void writeSettings(Address address, long timeline, Map<String, Integer> changedLimits)
+      throws IOException {
+    // It is outside the base backup, which can have any file of an earlier restore.
+    Path renamedMarker = files.resolveSibling("settings-renamed");
+    if (!disk.exists(renamedMarker)) {
       for (String name : RENAMED_FILES) {
         if (disk.exists(files.resolve(name))) {
           disk.rename(files.resolve(name), files.resolve(name + ORIGINAL_SUFFIX));
         }
       }
       disk.syncDirectory(files);
-      writeFile(RECOVERY_FILE, formatRecoverySettings(timeline));
+      AtomicFiles.replace(disk, renamedMarker, ByteBuffer.allocate(0));
     }
+    writeFile(RECOVERY_FILE, formatRecoverySettings(timeline));
     StringBuilder text = new StringBuilder(formatFixedSettings(address));
     Map<String, String> settings = new TreeMap<>(backup.getServerDescription().settings());
-    // Production may have enabled prepared transactions after the base backup.
-    settings.merge(
-        "max_prepared_transactions",
-        settings.getOrDefault("max_connections", "0"),
-        (left, right) -> Integer.parseInt(left) > Integer.parseInt(right) ? left : right);
+    changedLimits.forEach(
+        (name, value) ->
+            settings.put(
+                name,
+                Integer.toString(
+                    Math.max(value, Integer.parseInt(settings.getOrDefault(name, "0"))))));
+    // The server refuses less than two segments. These are the values of initdb.
+    int segmentMib = backup.getServerDescription().walFormat().segmentBytes() >> 20;
+    settings.put("min_wal_size", 5 * segmentMib + "MB");
+    settings.put("max_wal_size", 64 * segmentMib + "MB");
     settings.forEach((name, value) -> text.append(name + " = '" + value + "'\n"));
     writeFile("postgresql.conf", text.toString());
     // Debian keeps this file outside the data directory.
@@ -137,16 +146,13 @@ final class DataDirectoryBuilder {
     disk.syncDirectory(files.resolve("pg_tblspc"));
   }
 
-  /** A segment in which a timeline starts has that timeline's name, as in production. */
-  private void moveSegments(TimelineHistory history) throws IOException {
+  private void moveSegments(RestoredWal wal, TimelineHistory history) throws IOException {
     WalFormat format = backup.getServerDescription().walFormat();
     Path walDirectory = files.resolve("pg_wal");
     long endLsn = backup.getWalEndLsn();
     for (long lsn = backup.getWalStartLsn(); lsn < endLsn; lsn += format.segmentBytes()) {
       long usedBytes = Math.min(format.segmentBytes(), endLsn - lsn);
-      Path segment =
-          walDirectory.resolve(
-              format.formatSegmentName(history.findTimelineAt(lsn + usedBytes - 1), lsn));
+      Path segment = wal.getFinalSegmentFile(lsn);
       if (disk.exists(segment)) {
         continue;
       }

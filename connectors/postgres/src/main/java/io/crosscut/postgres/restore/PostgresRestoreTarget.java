@@ -9,6 +9,7 @@ import io.crosscut.platform.Disk;
 import io.crosscut.platform.ResourceStack;
 import io.crosscut.postgres.PostgresConfig;
 import io.crosscut.postgres.base.BackupDirectory;
+import io.crosscut.postgres.restore.RestoredWal.UnrecoverableCutException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -75,24 +76,35 @@ public final class PostgresRestoreTarget implements RestoreTarget {
 
   @Override
   public synchronized void completeRestore(ClusterView config) throws IOException {
+    IOException failure = null;
     for (PostgresConfig source : config.listSources(PostgresConfig.class)) {
-      if (rebuild != null && !rebuild.source().name().equals(source.name())) {
-        continue;
-      }
-      closeWriter(source.name());
-      Path dataDirectory = directory.resolve(source.name());
-      if (!disk.exists(dataDirectory.resolve("PG_VERSION"))) {
-        try (BackupDirectory backup =
-            new BackupDirectory(disk, getPartialDirectory(source.name()))) {
-          new DataDirectoryBuilder(disk, backup)
-              .buildAt(
-                  dataDirectory,
-                  source.addresses().getFirst(),
-                  rebuild == null ? null : rebuild.origin());
+      try {
+        if (rebuild == null || rebuild.source().name().equals(source.name())) {
+          completeSource(source);
         }
+      } catch (UnrecoverableCutException e) {
+        String earlier = failure == null ? "" : failure.getMessage() + "; ";
+        failure = new IOException(earlier + "source '" + source.name() + "': " + e.getMessage(), e);
       }
-      deleteSource(source.name());
     }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void completeSource(PostgresConfig source) throws IOException {
+    closeWriter(source.name());
+    Path dataDirectory = directory.resolve(source.name());
+    if (!disk.exists(dataDirectory.resolve("PG_VERSION"))) {
+      try (BackupDirectory backup = new BackupDirectory(disk, getPartialDirectory(source.name()))) {
+        new DataDirectoryBuilder(disk, backup)
+            .buildAt(
+                dataDirectory,
+                source.addresses().getFirst(),
+                rebuild == null ? null : rebuild.origin());
+      }
+    }
+    deleteSource(source.name());
   }
 
   @Override

@@ -7,9 +7,11 @@ import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.PrivateFiles;
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.postgres.PostgresConfig;
 import io.crosscut.postgres.base.BackupDirectory;
 import io.crosscut.postgres.base.BackupScanner;
+import io.crosscut.postgres.base.FileChunker;
 import io.crosscut.postgres.server.BaseBackupReader;
 import io.crosscut.postgres.server.PrimarySession;
 import io.crosscut.postgres.server.ReplicationConnection;
@@ -26,6 +28,8 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes base backups into {@code spool_directory}. A base backup is consistent only with the WAL up
@@ -33,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * journal/postgres-snapshots.md.
  */
 final class SnapshotSpool {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSpool.class);
+
   /** An empty file with this name and a snapshot's id marks that snapshot as persisted. */
   private static final String ID_FILE_PREFIX = "snapshot-";
 
@@ -71,6 +77,8 @@ final class SnapshotSpool {
           snapshot =
               new Snapshot(
                   root, directory, SpoolLocks.tryLockDirectory(disk, root).orElse(() -> {}));
+        } catch (CorruptDataException e) {
+          LOGGER.warn("the base backup is repeated, because {}", e.getMessage());
         }
       }
     }
@@ -83,11 +91,12 @@ final class SnapshotSpool {
     directory.describeServer(BaseBackupReader.describeServer(session), session.getHistory());
     // The copy can take longer than wal_sender_timeout.
     session.closeStreams();
+    FileChunker files = new FileChunker(directory);
     long startLsn;
     try (ReplicationConnection connection = session.openReplicationConnection()) {
-      startLsn =
-          BaseBackupReader.copyFiles(connection, BaseBackupReader.Checkpoint.FAST, directory);
+      startLsn = BaseBackupReader.copyFiles(connection, BaseBackupReader.Checkpoint.FAST, files);
     }
+    files.finishFiles(session.getFormat().getSegmentStart(startLsn));
     // Only this session is certain to continue the history of the copied files.
     WalPosition end = session.commitProbe().getEndPosition();
     // Recovery validates the header of the first segment, so the copy starts there.

@@ -35,7 +35,16 @@ public final class WalCopier {
   public void copyEntry(long endLsn, MutationVisitor visitor) throws IOException {
     long entryEndLsn = Math.min(endLsn, lsn - lsn % BLOCK_BYTES + BLOCK_BYTES);
     while (records.getLsn() < entryEndLsn) {
-      if (records.readRecord().isTablespaceCreation()) {
+      WalRecord record = records.readRecord();
+      if (record
+          .findParameterChange()
+          .filter(WalRecord.ParameterChange::isWalMinimal)
+          .isPresent()) {
+        throw new SourceTrimmedException(
+            "the WAL after %s was written with wal_level = minimal, which needs a new base backup"
+                .formatted(Lsn.formatLsn(records.getLsn())));
+      }
+      if (record.isTablespaceCreation()) {
         // Its replay would write to production's path. A base backup has it under a new one.
         throw new SourceTrimmedException(
             "the WAL before %s creates a tablespace, which needs a new base backup"

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /**
  * Decodes the few kinds of WAL records that the backup needs to understand. The layouts are those
- * of the server's {@code xlogrecord.h}, {@code xact.h} and {@code message.h}.
+ * of the server's {@code xlogrecord.h}, {@code xlog_internal.h}, {@code xact.h} and {@code
+ * message.h}.
  */
 public final class WalRecord {
   static final int HEADER_BYTES = 24;
@@ -21,9 +23,17 @@ public final class WalRecord {
   /** The commit of a transaction, which may have been prepared. */
   public record Commit(int transactionId, int[] subtransactionIds) {}
 
+  /**
+   * The settings of a server that has started with other ones than before.
+   *
+   * @param isWalMinimal whether the following WAL omits data, so that no recovery can pass it
+   */
+  public record ParameterChange(Map<String, Integer> limitsByName, boolean isWalMinimal) {}
+
   private static final int XLOG_MANAGER = 0;
   private static final int XLOG_CHECKPOINT_SHUTDOWN = 0x00;
   private static final int XLOG_SWITCH = 0x40;
+  private static final int XLOG_PARAMETER_CHANGE = 0x60;
   private static final int XLOG_OVERWRITE_CONTRECORD = 0xD0;
 
   private static final int TRANSACTION_MANAGER = 1;
@@ -91,6 +101,22 @@ public final class WalRecord {
 
   boolean isSegmentSwitch() {
     return getManager() == XLOG_MANAGER && getInfo() == XLOG_SWITCH;
+  }
+
+  public Optional<ParameterChange> findParameterChange() {
+    if (getManager() != XLOG_MANAGER || getInfo() != XLOG_PARAMETER_CHANGE) {
+      return Optional.empty();
+    }
+    ByteBuffer data = getMainData();
+    return Optional.of(
+        new ParameterChange(
+            Map.of(
+                "max_connections", data.getInt(),
+                "max_worker_processes", data.getInt(),
+                "max_wal_senders", data.getInt(),
+                "max_prepared_transactions", data.getInt(),
+                "max_locks_per_transaction", data.getInt()),
+            /* isWalMinimal= */ data.getInt() == 0));
   }
 
   public boolean isTablespaceCreation() {
