@@ -45,6 +45,17 @@ public interface Source extends Closeable {
   SourceSnapshot openSnapshot() throws IOException;
 
   /**
+   * Acts like {@link #openSnapshot()} for a seeding that accepts no loss. If {@link #verifyMarker}
+   * cannot compare the whole history, the snapshot throws {@link SourceDivergedException} before
+   * its end unless the service still has what {@code previous} had.
+   *
+   * @param previous the last marker, which can be that of an interrupted seeding
+   */
+  default SourceSnapshot openSuccessorSnapshot(Marker previous) throws IOException {
+    return openSnapshot();
+  }
+
+  /**
    * Opens the snapshot that an ended process has passed to {@link SourceSnapshot#persistSnapshot}
    * with {@code snapshotId}, at its first record; null if it no longer exists. This and {@link
    * #openSnapshot} delete all other snapshots of ended processes. It accepts no history.

@@ -5,6 +5,7 @@ import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.topology.Generation;
 import java.io.IOException;
@@ -38,7 +39,11 @@ public record OpenSnapshot(
       @Nullable List<NewestMarker> markers)
       throws IOException {
     verifyNoBreak(context, markers);
-    SourceSnapshot snapshot = context.source().openSnapshot();
+    MarkerEntry previous = markers == null ? null : context.journal().getLastEntry();
+    SourceSnapshot snapshot =
+        previous == null
+            ? context.source().openSnapshot()
+            : context.source().openSuccessorSnapshot(previous.marker());
     try {
       // Opening a snapshot accepts any loss that has occurred since the first check.
       verifyNoBreak(context, markers);

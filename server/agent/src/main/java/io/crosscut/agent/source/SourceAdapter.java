@@ -261,6 +261,14 @@ public final class SourceAdapter {
     return openUncheckedSnapshot();
   }
 
+  /** See {@link Source#openSuccessorSnapshot}. */
+  public SourceSnapshot openSuccessorSnapshot(Marker previous) throws IOException {
+    checkPromotedData();
+    return new Snapshot(
+        readState("open a snapshot", () -> source.openSuccessorSnapshot(previous)),
+        /* isReopened= */ false);
+  }
+
   private SourceSnapshot openUncheckedSnapshot() throws IOException {
     return new Snapshot(
         readState("open a snapshot", source::openSnapshot), /* isReopened= */ false);
