@@ -31,8 +31,11 @@ public final class MetadataToken {
   /** Returns the token of the object at {@code key}, or else {@link #UNKNOWN}. */
   public static DependencyToken readToken(String bucket, String key, Map<String, String> metadata) {
     String prefix = computePrefix(bucket, key);
+    // MinIO drops the leading slash with which a client may have written the key.
+    String slashPrefix = computePrefix(bucket, "/" + key);
     for (Map.Entry<String, String> entry : metadata.entrySet()) {
-      if (entry.getKey().equalsIgnoreCase(METADATA_KEY) && entry.getValue().startsWith(prefix)) {
+      if (entry.getKey().equalsIgnoreCase(METADATA_KEY)
+          && (entry.getValue().startsWith(prefix) || entry.getValue().startsWith(slashPrefix))) {
         try {
           return DependencyToken.decodeText(entry.getValue().substring(prefix.length()));
         } catch (InvalidDependencyTokenException e) {

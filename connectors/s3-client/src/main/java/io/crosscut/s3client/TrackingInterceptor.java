@@ -63,14 +63,17 @@ final class TrackingInterceptor implements ExecutionInterceptor {
   private static final ExecutionAttribute<Call> CALL = new ExecutionAttribute<>("CrosscutCall");
   private static final ExecutionAttribute<DeleteObjectsResponse> DELETIONS =
       new ExecutionAttribute<>("CrosscutDeletions");
+  private static final ExecutionAttribute<Boolean> IS_SOURCE_RECORDED =
+      new ExecutionAttribute<>("CrosscutIsSourceRecorded");
   private static final String VERSION_HEADER = "x-amz-version-id";
 
   /** The SDK has encoded a copy's source bucket, key and version id before any interceptor runs. */
   private static final Pattern COPY_SOURCE =
       Pattern.compile("/?([^/]+)/([^?]+)(?:\\?versionId=(.*))?");
 
-  /** Not modified, not found, a delete marker, a conflict, a failed condition, a bad range. */
-  private static final Set<Integer> REVEALING_STATUS_CODES = Set.of(304, 404, 405, 409, 412, 416);
+  /** The errors of one key of a batch deletion that do not depend on that key's state. */
+  private static final Set<String> UNEVALUATED_ERROR_CODES =
+      Set.of("AccessDenied", "InternalError", "SlowDown");
 
   private final Map<String, BucketNames> buckets;
   private final Supplier<DependencyContext> contexts;
@@ -118,7 +121,7 @@ final class TrackingInterceptor implements ExecutionInterceptor {
           .build();
     }
     if (request instanceof CopyObjectRequest copy) {
-      request = pinCopySource(call, copy);
+      request = pinCopySource(call, copy, attributes);
     }
     List<String> keys = listWrittenKeys(call);
     if (!keys.isEmpty()) {
@@ -169,8 +172,10 @@ final class TrackingInterceptor implements ExecutionInterceptor {
       return;
     }
     SdkResponse response = execution.response();
-    recordCopySource(
-        call, response.getValueForField("CopySourceVersionId", String.class).orElse(null));
+    if (attributes.getAttribute(IS_SOURCE_RECORDED) == null) {
+      recordCopySource(
+          call, response.getValueForField("CopySourceVersionId", String.class).orElse(null));
+    }
     DependencyRecorder recorder = findRecorder(call);
     if (recorder == null) {
       return;
@@ -187,15 +192,29 @@ final class TrackingInterceptor implements ExecutionInterceptor {
       }
     } else if (response instanceof DeleteObjectsResponse) {
       recordDeletions(call, lookup, attributes.getAttribute(DELETIONS));
-    } else {
-      for (String key : listWrittenKeys(call)) {
-        Optional<String> versionId = execution.httpResponse().firstMatchingHeader(VERSION_HEADER);
-        if (versionId.isPresent()) {
-          recorder.recordWrites(List.of(new VersionReference(key, versionId.get(), 0)));
-        } else {
-          lookup.recordKey(key);
+    } else if (!(response instanceof GetObjectAttributesResponse)) {
+      recordReply(call, lookup, execution.httpResponse().firstMatchingHeader(VERSION_HEADER));
+    }
+  }
+
+  /** Records a successful reply that has at most a version id. */
+  private static void recordReply(Call call, VersionLookup lookup, Optional<String> versionId) {
+    switch (OperationKind.classifyRequest(call.request())) {
+      case WRITE -> {
+        for (String key : listWrittenKeys(call)) {
+          versionId.ifPresentOrElse(
+              id -> lookup.recorder().recordWrites(List.of(new VersionReference(key, id, 0))),
+              () -> lookup.recordKey(key));
         }
       }
+      case OTHER_ON_KEY -> {
+        String key = call.findField("Key").orElseThrow();
+        versionId
+            .or(() -> call.findField("VersionId"))
+            .ifPresentOrElse(id -> lookup.recordVersion(key, id), () -> lookup.recordKey(key));
+      }
+      case UNKNOWN -> call.context().recordOmission();
+      case READ, LISTING, UPLOAD_STEP, SETTINGS -> {}
     }
   }
 
@@ -206,21 +225,23 @@ final class TrackingInterceptor implements ExecutionInterceptor {
     SdkHttpResponse response = execution.httpResponse().orElse(null);
     if (call == null
         || response == null
-        || !REVEALING_STATUS_CODES.contains(response.statusCode())) {
+        || !OperationKind.revealsReadObject(response.statusCode())) {
       return;
     }
     recordCopySource(call, null);
     DependencyRecorder recorder = findRecorder(call);
     Optional<String> key = call.findField("Key");
-    if (recorder == null || key.isEmpty()) {
+    OperationKind kind = OperationKind.classifyRequest(call.request());
+    if (recorder == null || key.isEmpty() || !kind.revealsKey(response.statusCode())) {
       return;
     }
+    // The 404 of a get or head names the delete marker. Without one, the key has no version.
+    boolean isAbsentRead = kind == OperationKind.READ && response.statusCode() == 404;
     Optional<String> versionId = response.firstMatchingHeader(VERSION_HEADER);
-    if (response.statusCode() != 404) {
-      createLookup(call, recorder).recordKey(key.get());
-    } else if (versionId.isPresent()) {
-      // A 404 names the delete marker. Without one, the key has never existed.
+    if (isAbsentRead && versionId.isPresent()) {
       recordRead(call, recorder, versionId.get(), null);
+    } else if (!isAbsentRead || response.firstMatchingHeader("x-amz-delete-marker").isPresent()) {
+      createLookup(call, recorder).recordKey(key.get());
     }
   }
 
@@ -260,12 +281,15 @@ final class TrackingInterceptor implements ExecutionInterceptor {
   private static void recordDeletions(
       Call call, VersionLookup lookup, DeleteObjectsResponse result) {
     Set<String> remainingKeys = new HashSet<>(listWrittenKeys(call));
-    result.errors().forEach(error -> remainingKeys.remove(error.key()));
+    result.errors().stream()
+        .filter(error -> UNEVALUATED_ERROR_CODES.contains(String.valueOf(error.code())))
+        .forEach(error -> remainingKeys.remove(error.key()));
     List<VersionReference> markers = new ArrayList<>();
     for (DeletedObject deleted : result.deleted()) {
       if (deleted.versionId() == null
           && deleted.deleteMarkerVersionId() != null
-          && remainingKeys.remove(deleted.key())) {
+          // MinIO's reply has the key without its leading slash.
+          && (remainingKeys.remove(deleted.key()) || remainingKeys.remove("/" + deleted.key()))) {
         markers.add(new VersionReference(deleted.key(), deleted.deleteMarkerVersionId(), 0));
       }
     }
@@ -278,17 +302,21 @@ final class TrackingInterceptor implements ExecutionInterceptor {
    * precedes the copy, and would otherwise lack a version that is written between the two.
    */
   @SuppressWarnings("deprecation") // The SDK has replaced the source's own fields by copySource.
-  private CopyObjectRequest pinCopySource(Call call, CopyObjectRequest copy) {
+  private CopyObjectRequest pinCopySource(
+      Call call, CopyObjectRequest copy, ExecutionAttributes attributes) {
     CopySource source = findCopySource(call);
     if (source == null) {
       return copy;
     }
     if (source.versionId() != null) {
       recordCopySource(call, source.versionId());
+      attributes.putAttribute(IS_SOURCE_RECORDED, true);
       return copy;
     }
-    return createLookup(call, source.recorder())
-        .recordNewestVersion(source.key())
+    Optional<String> versionId =
+        createLookup(call, source.recorder()).recordNewestVersion(source.key());
+    versionId.ifPresent(id -> attributes.putAttribute(IS_SOURCE_RECORDED, true));
+    return versionId
         .map(id -> copy.copySource() + "?versionId=" + URLEncoder.encode(id, UTF_8))
         .map(pinned -> copy.toBuilder().copySource(pinned).build())
         .orElse(copy);
@@ -300,9 +328,7 @@ final class TrackingInterceptor implements ExecutionInterceptor {
     if (source != null && copiedVersionId == null) {
       createLookup(call, source.recorder()).recordKey(source.key());
     } else if (source != null && copiedVersionId != null) {
-      source
-          .recorder()
-          .recordReads(List.of(new VersionReference(source.key(), copiedVersionId, 0)));
+      createLookup(call, source.recorder()).recordVersion(source.key(), copiedVersionId);
     }
   }
 

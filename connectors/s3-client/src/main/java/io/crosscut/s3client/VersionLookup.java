@@ -16,6 +16,7 @@ import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Request;
 
 /**
@@ -58,12 +59,26 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
   /** Records the newest versions of {@code key}. */
   void recordKey(String key) {
     try {
-      ListObjectVersionsResponse page =
-          client.listObjectVersions(startRequest(key).maxKeys(RECENT_VERSION_COUNT).build());
+      List<VersionReference> versions = listRecentVersions(key);
+      String normalizedKey = VersionReference.normalizeKey(key);
       recorder.recordReads(
-          listReferences(page).stream().filter(version -> version.key().equals(key)).toList());
+          versions.isEmpty() && !normalizedKey.equals(key)
+              ? listRecentVersions(normalizedKey)
+              : versions);
     } catch (SdkException e) {
       recorder.context().recordOmission();
+    }
+  }
+
+  /**
+   * Records a version with its time, without which the agent would take the later deletion of an
+   * old version for a loss. If that version is unreadable, records the key's newest ones.
+   */
+  void recordVersion(String key, String versionId) {
+    try {
+      recordHead(key, versionId);
+    } catch (SdkException e) {
+      recordKey(key);
     }
   }
 
@@ -74,17 +89,7 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
    */
   Optional<String> recordNewestVersion(String key) {
     try {
-      HeadObjectResponse head =
-          client.headObject(
-              request ->
-                  request
-                      .bucket(recorder.names().bucket())
-                      .key(key)
-                      .overrideConfiguration(createOverrides()));
-      VersionReference version =
-          VersionReference.createReference(key, head.versionId(), head.lastModified());
-      recorder.recordReads(List.of(version));
-      return Optional.of(version.versionId());
+      return Optional.of(recordHead(key, null).versionId());
     } catch (NoSuchKeyException e) {
       recordKey(key);
       throw e;
@@ -117,6 +122,36 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
       recorder.context().recordOmission();
     } catch (SdkException e) {
       recorder.context().recordOmission();
+    }
+  }
+
+  private VersionReference recordHead(String key, @Nullable String versionId) {
+    HeadObjectResponse head =
+        client.headObject(
+            request ->
+                request
+                    .bucket(recorder.names().bucket())
+                    .key(key)
+                    .versionId(versionId)
+                    .overrideConfiguration(createOverrides()));
+    VersionReference version =
+        VersionReference.createReference(key, head.versionId(), head.lastModified());
+    recorder.recordReads(List.of(version));
+    return version;
+  }
+
+  private List<VersionReference> listRecentVersions(String key) {
+    try {
+      ListObjectVersionsResponse page =
+          client.listObjectVersions(startRequest(key).maxKeys(RECENT_VERSION_COUNT).build());
+      return listReferences(page).stream().filter(version -> version.key().equals(key)).toList();
+    } catch (S3Exception e) {
+      if (e.awsErrorDetails() != null
+          && VersionReference.INVALID_KEY_ERROR_CODES.contains(
+              String.valueOf(e.awsErrorDetails().errorCode()))) {
+        return List.of();
+      }
+      throw e;
     }
   }
 

@@ -2,6 +2,7 @@ package io.crosscut.s3client;
 
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public record VersionReference(String key, String versionId, long modifiedSecond) {
   /** The version id of an object that was written without versioning. */
   public static final String NULL_VERSION_ID = "null";
+
+  /** The error codes with which a server refuses a key that no object can have. */
+  public static final Set<String> INVALID_KEY_ERROR_CODES =
+      Set.of("XMinioInvalidObjectName", "XMinioInvalidResourceName", "KeyTooLongError");
 
   private static final Pattern ITEM_ID = Pattern.compile("(\\S+) (\\d{1,12}) (.+)", Pattern.DOTALL);
 
@@ -35,6 +40,18 @@ public record VersionReference(String key, String versionId, long modifiedSecond
             new VersionReference(
                 matcher.group(3), matcher.group(1), Long.parseLong(matcher.group(2))))
         : Optional.empty();
+  }
+
+  /**
+   * Returns the key under which MinIO stores {@code key}. It removes the leading and the repeated
+   * slashes of a key that starts with one, which AWS keeps.
+   */
+  public static String normalizeKey(String key) {
+    if (!key.startsWith("/")) {
+      return key;
+    }
+    String normalized = key.replaceAll("/+", "/").substring(1);
+    return normalized.isEmpty() ? key : normalized;
   }
 
   /** Returns the notation of this version in a dependency token. */
