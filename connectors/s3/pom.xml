@@ -20,6 +20,11 @@
     </dependency>
     <dependency>
       <groupId>io.crosscut</groupId>
+      <artifactId>crosscut-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.crosscut</groupId>
       <artifactId>crosscut-s3-client</artifactId>
       <version>${project.version}</version>
     </dependency>

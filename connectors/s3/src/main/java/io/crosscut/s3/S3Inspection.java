@@ -82,10 +82,13 @@ final class S3Inspection {
   }
 
   private void checkVersioning() throws IOException {
-    if (!bucket.readStatus().isVersioned()) {
+    Bucket.Status status = bucket.readStatus();
+    if (!status.isVersioned()) {
       addError(
           "versioning",
-          "it is not enabled, so a write can destroy the object that a cut needs",
+          "it is "
+              + status.describeProblem()
+              + ", so a write can destroy the object that a cut needs",
           "aws s3api put-bucket-versioning --bucket %s --versioning-configuration Status=Enabled"
               .formatted(bucket.getName()));
     }

@@ -19,6 +19,7 @@ import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.s3.bucket.VersionListing;
 import io.crosscut.s3.cut.CandidateWarmUp;
+import io.crosscut.s3.cut.HistoryComparison;
 import io.crosscut.s3.cut.MarkerBuilder;
 import io.crosscut.s3.cut.SnapshotListing;
 import io.crosscut.s3.cut.SourceConnection;
@@ -98,23 +99,54 @@ final class S3Source
     return true;
   }
 
+  @Override
+  public SourceSnapshot openSnapshot() throws IOException {
+    return startGeneration(null);
+  }
+
+  @Override
+  public SourceSnapshot openSuccessorSnapshot(Marker previous) throws IOException {
+    return startGeneration(S3Position.fromMarker(previous));
+  }
+
   /**
    * Reads the journal's end, and then waits for the next second of the server's clock. The snapshot
    * has the versions before that second, and so every version journaled before that end. It can
    * also have an upload that completes later, if the server dates it by its start. That upload's
    * intent is in the journal before the snapshot lists it, so the first marker must follow the last
    * page.
+   *
+   * @param previous the position whose versions the bucket must still have; null to accept a loss
    */
-  @Override
-  public SourceSnapshot openSnapshot() throws IOException {
+  private SourceSnapshot startGeneration(@Nullable S3Position previous) throws IOException {
     SourceConnection source = getConnection();
-    long journalId = source.journal().readJournalId();
     long journalOffset = source.journal().readEndOffset();
+    long journalId = source.journal().getJournalId();
     long endSecond = awaitNextSecond(source);
     long generation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     Listing listing = new Listing(endSecond - config.getMaxUploadS(), 0, 0);
+    // Without a node, an earlier generation's journal cannot be shown to be the present one.
+    boolean isJournalReplaced =
+        source
+            .markers()
+            .readLastNode()
+            .map(MarkerNode::progress)
+            .map(
+                last ->
+                    last.isJournalReplaced()
+                        || last.journalId() != journalId
+                        || last.journalOffset() > journalOffset)
+            .orElse(previous != null);
     Progress progress =
-        new Progress(generation, journalId, journalOffset, endSecond, listing, null);
+        new Progress(
+            generation,
+            journalId,
+            journalOffset,
+            endSecond,
+            listing,
+            previous == null ? null : previous.newestVersion(),
+            isJournalReplaced,
+            previous == null ? null : findBaseline(previous.node()));
     Link root =
         source
             .markers()
@@ -126,6 +158,7 @@ final class S3Source
         new BucketSnapshot(
             source.bucket(),
             objects,
+            new HistoryComparison(source, progress),
             S3Position.createPosition(names, root, progress).toMarker(0),
             generation);
     closeBuilder();
@@ -174,8 +207,9 @@ final class S3Source
   public MarkerExtension extendMarker(Marker proposed, List<ExternalDependency> required)
       throws IOException {
     MarkerBuilder current = selectBuilder(getNode(proposed));
-    List<ExternalDependency> missing = current.includeDependencies(required);
-    return new MarkerExtension(createMarker(current, proposed.epoch()), missing);
+    MarkerBuilder.Omissions omissions = current.includeDependencies(required);
+    return new MarkerExtension(
+        createMarker(current, proposed.epoch()), omissions.missing(), omissions.unverifiable());
   }
 
   @Override
@@ -281,6 +315,16 @@ final class S3Source
       connection = SourceConnection.openConnection(config);
     }
     return connection;
+  }
+
+  /** An interrupted seeding has compared nothing, and passes its baseline on. */
+  private @Nullable Link findBaseline(Link previous) throws IOException {
+    try {
+      MarkerNode node = getConnection().markers().readNode(previous);
+      return node.parent() == null ? node.progress().baseline() : previous;
+    } catch (SourceTrimmedException expired) {
+      return null;
+    }
   }
 
   private BlobStore getBlobs() throws IOException {

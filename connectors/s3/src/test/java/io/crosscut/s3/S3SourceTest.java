@@ -497,7 +497,6 @@ class S3SourceTest {
   }
 
   private void setVersioning(BucketVersioningStatus status) {
-    bucket.plainClient.putBucketVersioning(
-        request -> request.bucket(bucket.name).versioningConfiguration(v -> v.status(status)));
+    bucket.setVersioning(status);
   }
 }

@@ -66,6 +66,18 @@ final class TestBackup implements MutationVisitor, DependencySink, StagedSource 
     return backup;
   }
 
+  /** Seeds the source again without accepting a loss, as an agent does automatically. */
+  void reseedBucket() throws IOException {
+    long epoch = marker.epoch();
+    try (SourceSnapshot snapshot = source.openSuccessorSnapshot(marker)) {
+      values.clear();
+      blobsByKey.clear();
+      readSnapshot(snapshot);
+      marker = snapshot.getMarker(epoch + 1);
+    }
+    cutAllItems();
+  }
+
   void readSnapshot(SourceSnapshot snapshot) throws IOException {
     marker = snapshot.getMarker(0);
     List<byte[]> records = new ArrayList<>();
@@ -113,6 +125,7 @@ final class TestBackup implements MutationVisitor, DependencySink, StagedSource 
     do {
       MarkerExtension extension = source.extendMarker(closed, pending);
       missing.addAll(extension.missing());
+      untrackedCount += extension.unverifiable().size();
       closed = extension.marker();
       DependencyCursor cursor = source.openDependencyCursor(scanned, closed);
       boolean isComplete = false;

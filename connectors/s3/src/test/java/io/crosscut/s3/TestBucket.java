@@ -31,6 +31,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A new versioned bucket with its topics. Its agents have only the documented privileges. */
@@ -89,6 +90,17 @@ final class TestBucket implements AutoCloseable {
     while (!condition.call()) {
       Thread.sleep(10);
     }
+  }
+
+  /** Returns once every earlier write is older than {@code secondCount} on the server's clock. */
+  static void waitForSeconds(int secondCount) throws Exception {
+    long startSecond = System.currentTimeMillis() / 1000;
+    waitUntil(() -> System.currentTimeMillis() / 1000 > startSecond + secondCount);
+  }
+
+  void setVersioning(BucketVersioningStatus status) {
+    plainClient.putBucketVersioning(
+        request -> request.bucket(name).versioningConfiguration(v -> v.status(status)));
   }
 
   S3Config createConfig() throws IOException {

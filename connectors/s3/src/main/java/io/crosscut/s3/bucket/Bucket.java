@@ -12,6 +12,8 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -47,9 +49,19 @@ public final class Bucket implements Closeable {
   public record Description(ObjectVersion version, DependencyToken token) {}
 
   /** The bucket's versioning state, and the server's clock in Unix seconds. */
-  public record Status(boolean isVersioned, long serverSecond) {}
+  public record Status(boolean isEnabled, List<String> excludedPrefixes, long serverSecond) {
+    /** Returns whether every key is versioned. */
+    public boolean isVersioned() {
+      return isEnabled && excludedPrefixes.isEmpty();
+    }
 
-  /** The server has answered with a status code from 300 to 499. */
+    /** Completes the sentence "versioning is ..." unless {@link #isVersioned}. */
+    public String describeProblem() {
+      return isEnabled ? "not enabled for the prefixes " + excludedPrefixes : "not enabled";
+    }
+  }
+
+  /** The server has answered with a status code from 300 to 499, and has not throttled. */
   public static final class RefusedException extends IOException {
     private final int statusCode;
     private final String errorCode;
@@ -85,7 +97,8 @@ public final class Bucket implements Closeable {
   public Bucket(S3Config config, Duration timeout) throws IOException {
     this.config = config;
     credentials = S3Clients.readCredentials(config.credentialsFile());
-    endpoints = new Endpoints(config, S3Clients.createClients(config, () -> credentials, timeout));
+    endpoints =
+        new Endpoints(config, S3Clients.createClients(config, () -> credentials, timeout), timeout);
   }
 
   public String getName() {
@@ -110,8 +123,16 @@ public final class Bucket implements Closeable {
     return sendRead(
         "read the versioning state",
         client -> {
+          List<String> excludedPrefixes = new ArrayList<>();
           GetBucketVersioningResponse response =
-              client.getBucketVersioning(request -> request.bucket(getName()));
+              client.getBucketVersioning(
+                  request ->
+                      request
+                          .bucket(getName())
+                          .overrideConfiguration(
+                              overrides ->
+                                  overrides.putExecutionAttribute(
+                                      ExcludedPrefixes.PREFIXES, excludedPrefixes)));
           String date =
               response
                   .sdkHttpResponse()
@@ -119,6 +140,7 @@ public final class Bucket implements Closeable {
                   .orElseThrow(() -> new IOException("the reply has no Date header"));
           return new Status(
               response.status() == BucketVersioningStatus.ENABLED,
+              excludedPrefixes,
               DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from).getEpochSecond());
         });
   }

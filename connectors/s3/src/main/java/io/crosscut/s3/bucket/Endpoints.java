@@ -10,6 +10,7 @@ import io.crosscut.s3.bucket.Bucket.Request;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionService;
@@ -31,10 +32,14 @@ final class Endpoints {
 
   private final S3Config config;
   private final List<S3Client> clients;
+  private final Duration timeout;
+  private final List<RequestLimiter> limiters;
   private final AtomicInteger currentIndex = new AtomicInteger();
   private final AtomicLongArray repliedAtNanos;
 
-  Endpoints(S3Config config, List<S3Client> clients) {
+  Endpoints(S3Config config, List<S3Client> clients, Duration timeout) {
+    this.timeout = timeout;
+    limiters = clients.stream().map(_ -> new RequestLimiter()).toList();
     this.config = config;
     this.clients = clients;
     repliedAtNanos =
@@ -92,16 +97,19 @@ final class Endpoints {
     for (int attempt = 0; ; attempt++) {
       int index = (firstIndex + skippedCount + attempt) % clients.size();
       try {
-        T result = request.sendRequest(clients.get(index));
+        T result = sendWithinLimit(request, index);
         recordReply(firstIndex, index);
         return result;
       } catch (SourceTrimmedException e) {
         throw e;
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while trying to " + action);
       } catch (IOException | SdkException | UncheckedIOException e) {
         String message =
             "cannot %s in bucket '%s' at %s: %s"
                 .formatted(action, config.bucket(), config.endpoints().get(index), e.getMessage());
-        if (e instanceof S3Exception refusal && refusal.statusCode() < 500) {
+        if (e instanceof S3Exception refusal && isRefusal(refusal)) {
           recordReply(firstIndex, index);
           throw new RefusedException(message, refusal);
         }
@@ -110,6 +118,45 @@ final class Endpoints {
         }
       }
     }
+  }
+
+  /** Repeats a throttled request, until the endpoint has served no request for the timeout. */
+  private <T> T sendWithinLimit(Request<T> request, int index)
+      throws IOException, InterruptedException {
+    RequestLimiter limiter = limiters.get(index);
+    long startNanos = System.nanoTime();
+    for (int throttledCount = 1; ; throttledCount++) {
+      limiter.acquirePermit();
+      boolean isThrottled = false;
+      try {
+        return request.sendRequest(clients.get(index));
+      } catch (S3Exception e) {
+        isThrottled = isThrottling(e);
+        if (!isThrottled || limiter.measureStallNanos(startNanos) >= timeout.toNanos()) {
+          throw e;
+        }
+      } finally {
+        limiter.releasePermit(isThrottled);
+      }
+      RequestLimiter.waitForBackoff(throttledCount);
+    }
+  }
+
+  /**
+   * AWS throttles with 503 SlowDown, whose code the reply to a HEAD lacks. A MinIO node without a
+   * quorum also answers 503, and another endpoint is then the faster remedy.
+   */
+  private boolean isThrottling(S3Exception failure) {
+    return failure.isThrottlingException() || (failure.statusCode() == 503 && clients.size() == 1);
+  }
+
+  /** Returns whether a repetition of the request would get the same reply. */
+  private boolean isRefusal(S3Exception failure) {
+    boolean isTimeout =
+        failure.statusCode() == 408
+            || (failure.awsErrorDetails() != null
+                && "RequestTimeout".equals(failure.awsErrorDetails().errorCode()));
+    return failure.statusCode() < 500 && !isThrottling(failure) && !isTimeout;
   }
 
   private void recordReply(int firstIndex, int index) {

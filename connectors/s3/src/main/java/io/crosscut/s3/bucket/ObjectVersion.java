@@ -33,6 +33,11 @@ public record ObjectVersion(
     return computeFingerprint(key, versionId);
   }
 
+  /** Returns whether the id is that of every unversioned write of the key. */
+  public boolean hasNullId() {
+    return versionId.equals(VersionReference.NULL_VERSION_ID);
+  }
+
   public VersionReference toReference() {
     return new VersionReference(key, versionId, modifiedSecond);
   }

@@ -11,8 +11,10 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -20,6 +22,7 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.Profile;
@@ -32,7 +35,7 @@ import software.amazon.awssdk.services.s3.S3Client;
  * providers, so they never query an instance metadata service or an environment's proxy.
  */
 final class S3Clients {
-  private static final int MAX_CONNECTION_COUNT = 128;
+  static final int MAX_CONNECTION_COUNT = 128;
 
   private S3Clients() {}
 
@@ -50,10 +53,15 @@ final class S3Clients {
                     .useEnvironmentVariableValues(false)
                     .useSystemPropertyValues(false)
                     .build());
-    if (config.caFile() != null) {
-      TrustManager[] trustManagers = readTrustManagers(config.caFile());
+    TrustManager[] trustManagers =
+        config.caFile() == null ? null : readTrustManagers(config.caFile());
+    if (trustManagers != null) {
       httpClient.tlsTrustManagersProvider(() -> trustManagers);
     }
+    SSLContext tls = createTlsContext(trustManagers);
+    // An SDK client closes only the HTTP client that it has built.
+    SdkHttpClient.Builder<Apache5HttpClient.Builder> rawHeaderClient =
+        defaults -> new RawHeaders(httpClient.buildWithDefaults(defaults), tls, timeout);
     return config.endpoints().stream()
         .map(
             endpoint ->
@@ -65,13 +73,15 @@ final class S3Clients {
                     .defaultsMode(DefaultsMode.STANDARD)
                     // Not every server accepts trailing checksums. Uploads send Content-MD5.
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                    .httpClientBuilder(httpClient)
+                    .httpClientBuilder(rawHeaderClient)
                     .overrideConfiguration(
                         overrides ->
                             overrides
                                 .defaultProfileFile(ProfileFile.aggregator().build())
                                 .retryStrategy(AwsRetryStrategy.doNotRetry())
-                                .addExecutionInterceptor(new ListingOrder()))
+                                .addExecutionInterceptor(new ListingOrder())
+                                .addExecutionInterceptor(new ExcludedPrefixes())
+                                .addExecutionInterceptor(new RawHeaders.DefaultRemover()))
                     .build())
         .toList();
   }
@@ -105,6 +115,17 @@ final class S3Clients {
     return sessionToken.isEmpty()
         ? AwsBasicCredentials.create(keyId, secret)
         : AwsSessionCredentials.create(keyId, secret, sessionToken);
+  }
+
+  private static SSLContext createTlsContext(TrustManager @Nullable [] trustManagers)
+      throws IOException {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trustManagers, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot initialize TLS", e);
+    }
   }
 
   private static TrustManager[] readTrustManagers(Path file) throws IOException {

@@ -43,6 +43,7 @@ final class BucketLister implements AutoCloseable {
 
   private final SourceConnection connection;
   private final VersionIndex index;
+  private final UnversionedWrites unversionedWrites;
   private final BlockingQueue<Event> events = new ArrayBlockingQueue<>(MAX_QUEUED_EVENT_COUNT);
   private final Semaphore passRequests = new Semaphore(0);
   private final Semaphore passCommits = new Semaphore(0);
@@ -53,7 +54,13 @@ final class BucketLister implements AutoCloseable {
   private volatile boolean isClosed;
 
   BucketLister(
-      SourceConnection connection, VersionIndex index, Link start, Listing listing, long epoch) {
+      SourceConnection connection,
+      VersionIndex index,
+      UnversionedWrites unversionedWrites,
+      Link start,
+      Listing listing,
+      long epoch) {
+    this.unversionedWrites = unversionedWrites;
     this.connection = connection;
     this.index = index;
     endedEpoch = epoch;
@@ -89,6 +96,7 @@ final class BucketLister implements AutoCloseable {
   void checkBucket() throws IOException {
     IOException current = failure;
     if (current instanceof SourceDivergedException
+        || current instanceof SourceTrimmedException
         || current instanceof UnversionedBucketException
         || (current != null && !thread.isAlive())) {
       throw current;
@@ -104,7 +112,9 @@ final class BucketLister implements AutoCloseable {
   }
 
   boolean hasCrashed() {
-    return !thread.isAlive() && !(failure instanceof SourceDivergedException);
+    return !thread.isAlive()
+        && !(failure instanceof SourceDivergedException
+            || failure instanceof SourceTrimmedException);
   }
 
   @Override
@@ -133,7 +143,7 @@ final class BucketLister implements AutoCloseable {
             passRequests.tryAcquire(
                 connection.config().getListingInterval().toMillis(), TimeUnit.MILLISECONDS);
       }
-    } catch (SourceDivergedException e) {
+    } catch (SourceDivergedException | SourceTrimmedException e) {
       failure = e;
     } catch (InterruptedException e) {
       failure = new IOException("the listing was stopped", e);
@@ -157,7 +167,7 @@ final class BucketLister implements AutoCloseable {
   }
 
   private PassCompleted runPass(Listing previous)
-      throws InterruptedException, SourceDivergedException {
+      throws InterruptedException, SourceDivergedException, SourceTrimmedException {
     passRequests.drainPermits();
     long passNumber = startedPassCount.incrementAndGet();
     long epoch = endedEpoch;
@@ -178,6 +188,11 @@ final class BucketLister implements AutoCloseable {
       long startNanos = System.nanoTime();
       List<ObjectVersion> page = repeatUntilSuccess(listing::readPage);
       for (ObjectVersion version : page) {
+        if (version.hasNullId()
+            && !repeatUntilSuccess(
+                () -> unversionedWrites.precedesSnapshot(version.modifiedSecond()))) {
+          throw unversionedWrites.describeWrite(version);
+        }
         unseenFingerprints.remove(version.computeFingerprint());
         previousState.addVersion(version);
         state.addVersion(version);

@@ -8,6 +8,7 @@ import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.bucket.VersionListing;
 import io.crosscut.s3.log.MarkerNode.Entry;
 import io.crosscut.s3client.MetadataToken;
+import io.crosscut.s3client.VersionReference;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -114,8 +115,7 @@ final class KeyResolver {
         }
       }
     } catch (RefusedException e) {
-      if (!Set.of("XMinioInvalidObjectName", "XMinioInvalidResourceName", "KeyTooLongError")
-          .contains(e.getErrorCode())) {
+      if (!VersionReference.INVALID_KEY_ERROR_CODES.contains(e.getErrorCode())) {
         throw e;
       }
     }

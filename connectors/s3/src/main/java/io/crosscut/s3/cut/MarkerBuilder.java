@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  * process. A marker from elsewhere needs a new builder, which starts with an empty cache.
  */
 public final class MarkerBuilder implements AutoCloseable {
+  /** The required dependencies that the tip is not proven to include. */
+  public record Omissions(
+      List<ExternalDependency> missing, List<ExternalDependency> unverifiable) {}
+
   /** Bounds the delay that listed versions add to one proposal. */
   private static final int MAX_EVENTS_PER_STEP = 200;
 
@@ -44,6 +48,7 @@ public final class MarkerBuilder implements AutoCloseable {
   private final SourceConnection connection;
   private final VersionIndex versionIndex;
   private final HiddenKeys hiddenKeys;
+  private final UnversionedWrites unversionedWrites;
 
   /** From the last marker that the caller has continued, to the tip. */
   private final Deque<Link> path = new ArrayDeque<>();
@@ -64,6 +69,10 @@ public final class MarkerBuilder implements AutoCloseable {
 
   private @Nullable BucketLister lister;
   private @Nullable VersionPrefetcher prefetcher;
+
+  /** Whether a position of a former journal has raised the tip since the last proposal. */
+  private boolean hasIncludedFormerPosition;
+
   private long includedPassNumber;
   private long requestedPassNumber;
   private long requestedPassEpoch = -1;
@@ -74,6 +83,7 @@ public final class MarkerBuilder implements AutoCloseable {
     this.progress = progress;
     this.versionIndex = versionIndex;
     hiddenKeys = new HiddenKeys(connection.bucket());
+    unversionedWrites = new UnversionedWrites(connection, versionIndex, start);
     verifiedVersion = progress.newestVersion();
     path.add(start);
     requiredJournalOffset = progress.journalOffset();
@@ -109,15 +119,16 @@ public final class MarkerBuilder implements AutoCloseable {
     }
     BucketLister activeLister = startLister(epoch);
     activeLister.checkBucket();
+    hasIncludedFormerPosition = false;
     includeJournal(connection.journal().readEndOffset(progress));
     includeEvents(activeLister);
     verifyHistory();
   }
 
   /** Adds {@code required} (rule 26), and returns those that do not exist (rule 28). */
-  public List<ExternalDependency> includeDependencies(List<ExternalDependency> required)
-      throws IOException {
+  public Omissions includeDependencies(List<ExternalDependency> required) throws IOException {
     List<ExternalDependency> missing = new ArrayList<>();
+    List<ExternalDependency> unverifiable = new ArrayList<>();
     List<ItemDependency> items = new ArrayList<>();
     long journalOffset = requiredJournalOffset;
     long endOffset = -1;
@@ -130,10 +141,18 @@ public final class MarkerBuilder implements AutoCloseable {
         if (position.position() > journalOffset && endOffset < 0) {
           endOffset = connection.journal().readEndOffset(progress);
         }
-        if (position.position() > Math.max(journalOffset, endOffset)) {
-          missing.add(position);
-        } else {
+        if (position.position() <= Math.max(journalOffset, endOffset)) {
           journalOffset = Math.max(journalOffset, position.position());
+        } else if (progress.isJournalReplaced()) {
+          // The snapshot has the former journal's writes, but in a context its position absorbs
+          // those of the present journal. Following the end in each round would never end.
+          unverifiable.add(position);
+          if (!hasIncludedFormerPosition) {
+            journalOffset = Math.max(journalOffset, endOffset);
+            hasIncludedFormerPosition = true;
+          }
+        } else {
+          missing.add(position);
         }
       } else {
         missing.add(dependency);
@@ -150,7 +169,7 @@ public final class MarkerBuilder implements AutoCloseable {
     if (!Objects.equals(verifiedVersion, progress.newestVersion())) {
       verifyHistory();
     }
-    return missing;
+    return new Omissions(missing, unverifiable);
   }
 
   /**
@@ -210,7 +229,9 @@ public final class MarkerBuilder implements AutoCloseable {
 
   private BucketLister startLister(long epoch) {
     if (lister == null) {
-      lister = new BucketLister(connection, versionIndex, getTip(), progress.listing(), epoch);
+      lister =
+          new BucketLister(
+              connection, versionIndex, unversionedWrites, getTip(), progress.listing(), epoch);
     }
     lister.recordEndedEpoch(epoch);
     return lister;
@@ -273,7 +294,8 @@ public final class MarkerBuilder implements AutoCloseable {
   }
 
   private MarkerDraft createDraft() {
-    return new MarkerDraft(connection.names(), versionIndex, hiddenKeys, startPrefetcher());
+    return new MarkerDraft(
+        connection.names(), versionIndex, hiddenKeys, unversionedWrites, startPrefetcher());
   }
 
   private VersionPrefetcher startPrefetcher() {
@@ -306,7 +328,9 @@ public final class MarkerBuilder implements AutoCloseable {
             journalOffset,
             maxSecond,
             pass == null ? progress.listing() : pass.listing(),
-            newestVersion);
+            newestVersion,
+            progress.isJournalReplaced(),
+            /* baseline= */ null);
     if (draft.getEntries().isEmpty() && next.equals(progress)) {
       return;
     }

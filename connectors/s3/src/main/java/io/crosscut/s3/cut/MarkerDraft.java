@@ -9,6 +9,7 @@ import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.s3.bucket.Bucket;
 import io.crosscut.s3.bucket.ObjectVersion;
+import io.crosscut.s3.bucket.VersionListing;
 import io.crosscut.s3.cut.KeyResolver.Request;
 import io.crosscut.s3.cut.KeyResolver.Resolution;
 import io.crosscut.s3.log.Journal;
@@ -23,8 +24,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Collects what one step adds to a marker. It changes nothing, so a failed one is discarded. */
 final class MarkerDraft {
@@ -32,10 +35,17 @@ final class MarkerDraft {
 
   private record VersionName(String key, String versionId) {}
 
+  private record Requirement(VersionReference reference, boolean isJournaled) {}
+
   private final BucketNames names;
   private final VersionIndex versionIndex;
   private final HiddenKeys hiddenKeys;
+  private final UnversionedWrites unversionedWrites;
   private final VersionPrefetcher prefetcher;
+
+  /** Not yet compared with the cut. */
+  private final List<Requirement> requirements = new ArrayList<>();
+
   private final Map<String, Request> requests = new TreeMap<>();
   private final Set<VersionName> foundVersions = new HashSet<>();
 
@@ -46,11 +56,16 @@ final class MarkerDraft {
   private final DependencyAccumulator dependencies = new DependencyAccumulator();
   private int untrackedCount;
 
+  /** Whether the server stores the required keys as {@link VersionReference#normalizeKey}. */
+  private boolean normalizesKeys;
+
   MarkerDraft(
       BucketNames names,
       VersionIndex versionIndex,
       HiddenKeys hiddenKeys,
+      UnversionedWrites unversionedWrites,
       VersionPrefetcher prefetcher) {
+    this.unversionedWrites = unversionedWrites;
     this.prefetcher = prefetcher;
     this.names = names;
     this.versionIndex = versionIndex;
@@ -59,7 +74,11 @@ final class MarkerDraft {
 
   /** A journaled version that the bucket lacks stays a dependency, so that the cut is flagged. */
   void addJournalEntry(JournalEntry entry) {
-    addToken(entry.token());
+    // A position in the journal precedes its entry, or is one of a former journal.
+    entry.token().dependencies().stream()
+        .filter(dependency -> dependency.streamId() != names.journalStreamId())
+        .forEach(dependencies::addDependency);
+    untrackedCount += entry.token().isComplete() ? 0 : 1;
     if (entry.kind() == Kind.INTENT) {
       return;
     }
@@ -75,7 +94,48 @@ final class MarkerDraft {
   }
 
   void requireVersion(VersionReference reference, boolean isJournaled) {
-    if (isCached(reference) || reference.key().getBytes(UTF_8).length > MAX_KEY_BYTES) {
+    if (reference.key().getBytes(UTF_8).length <= MAX_KEY_BYTES) {
+      requirements.add(new Requirement(reference, isJournaled));
+    }
+  }
+
+  /** Turns the requirements into requests for the versions that the cut may lack. */
+  private void createRequests(Bucket bucket) throws IOException {
+    // A server that keeps leading slashes lists one, if any such version exists.
+    normalizesKeys =
+        requirements.stream().anyMatch(required -> required.reference().key().startsWith("/"))
+            && VersionListing.findFirstVersion(bucket, "/").isEmpty();
+    Set<String> unversionedKeys = new HashSet<>();
+    for (Requirement required : requirements) {
+      VersionReference reference = convertToStoredKey(required.reference());
+      if (reference.versionId().equals(VersionReference.NULL_VERSION_ID)
+          && !reference.isDirectoryPlaceholder()
+          && (reference.modifiedSecond() == 0
+              || !unversionedWrites.precedesSnapshot(reference.modifiedSecond()))) {
+        unversionedKeys.add(reference.key());
+      }
+      createRequest(reference, required.isJournaled());
+    }
+    var _ =
+        ParallelCalls.mapInParallel(
+            List.copyOf(unversionedKeys),
+            key -> {
+              unversionedWrites.checkKey(key);
+              return key;
+            });
+  }
+
+  private VersionReference convertToStoredKey(VersionReference reference) {
+    return normalizesKeys
+        ? new VersionReference(
+            VersionReference.normalizeKey(reference.key()),
+            reference.versionId(),
+            reference.modifiedSecond())
+        : reference;
+  }
+
+  private void createRequest(VersionReference reference, boolean isJournaled) {
+    if (isCached(reference)) {
       return;
     }
     if (precedesListing(reference)) {
@@ -95,6 +155,7 @@ final class MarkerDraft {
    * @param journalOffset the marker will include the journal up to here
    */
   void resolveVersions(Bucket bucket, Journal journal, long journalOffset) throws IOException {
+    createRequests(bucket);
     removeHiddenKeys();
     Map<ObjectVersion, DependencyToken> metadataTokens = new HashMap<>();
     List<Request> requestList = List.copyOf(requests.values());
@@ -119,6 +180,7 @@ final class MarkerDraft {
   /** Returns whether the marker will include {@code item}, which is of the object stream. */
   boolean includesItem(ItemDependency item) {
     return VersionReference.parseItemId(item.itemId())
+        .map(this::convertToStoredKey)
         .filter(
             reference ->
                 foundVersions.contains(new VersionName(reference.key(), reference.versionId()))
@@ -212,17 +274,26 @@ final class MarkerDraft {
       Map<VersionName, DependencyToken> writeTokens,
       Map<String, List<DependencyToken>> intentTokens) {
     for (String item : entry.items()) {
-      if (entry.kind() == Kind.INTENT && intentTokens.containsKey(item)) {
-        intentTokens.get(item).add(entry.token());
+      if (entry.kind() == Kind.INTENT) {
+        findStoredKey(item, intentTokens.keySet())
+            .map(intentTokens::get)
+            .ifPresent(tokens -> tokens.add(entry.token()));
       } else if (entry.kind() == Kind.WRITE) {
         VersionReference.parseItemId(item)
-            .filter(reference -> intentTokens.containsKey(reference.key()))
-            .ifPresent(
+            .flatMap(
                 reference ->
-                    writeTokens.put(
-                        new VersionName(reference.key(), reference.versionId()), entry.token()));
+                    findStoredKey(reference.key(), intentTokens.keySet())
+                        .map(key -> new VersionName(key, reference.versionId())))
+            .ifPresent(version -> writeTokens.put(version, entry.token()));
       }
     }
+  }
+
+  /** Returns the one of {@code storedKeys} that a client can mean by {@code key}. */
+  private static Optional<String> findStoredKey(String key, Set<String> storedKeys) {
+    return Stream.of(key, VersionReference.normalizeKey(key))
+        .filter(storedKeys::contains)
+        .findFirst();
   }
 
   private void addToken(DependencyToken token) {

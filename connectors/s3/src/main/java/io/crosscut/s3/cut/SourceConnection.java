@@ -47,7 +47,7 @@ public record SourceConnection(
   public long readServerSecond() throws IOException {
     Bucket.Status status = bucket.readStatus();
     if (!status.isVersioned()) {
-      throw new UnversionedBucketException(config.bucket());
+      throw new UnversionedBucketException(config.bucket(), status);
     }
     return status.serverSecond();
   }
@@ -60,8 +60,8 @@ public record SourceConnection(
 
   /** Without versions, a marker's records could change. */
   static final class UnversionedBucketException extends IOException {
-    UnversionedBucketException(String bucket) {
-      super("versioning of bucket '" + bucket + "' is not enabled; enable it");
+    UnversionedBucketException(String bucket, Bucket.Status status) {
+      super("versioning of bucket '" + bucket + "' is " + status.describeProblem() + "; enable it");
     }
   }
 }

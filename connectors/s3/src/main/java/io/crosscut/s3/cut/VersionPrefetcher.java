@@ -72,7 +72,9 @@ final class VersionPrefetcher implements AutoCloseable {
     }
     for (String itemId : entry.items()) {
       VersionReference version = VersionReference.parseItemId(itemId).orElse(null);
+      // The server may store a key with a leading slash under another name.
       if (version != null
+          && !version.key().startsWith("/")
           && !versionIndex.containsVersion(version.key(), version.versionId())
           && permits.tryAcquire()) {
         Runnable lookup = registerLookup(version.key(), version.versionId());

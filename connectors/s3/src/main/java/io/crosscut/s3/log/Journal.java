@@ -11,8 +11,6 @@ import java.util.function.Consumer;
 
 /** The topic to which a bucket's clients publish. For one thread. */
 public final class Journal {
-  private static final long ID_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-
   /** Any client can publish a record that is no entry. It counts as one untracked write. */
   private static final JournalEntry INVALID_ENTRY =
       new JournalEntry(JournalEntry.Kind.INTENT, MetadataToken.UNKNOWN, List.of());
@@ -23,7 +21,6 @@ public final class Journal {
   private long lastEndOffset = -1;
   private long endReadAtNanos;
   private long journalId;
-  private long idCheckNanos = System.nanoTime() - ID_CHECK_INTERVAL_NANOS;
 
   public Journal(KafkaConnection kafka, String topic) throws IOException {
     this.kafka = kafka;
@@ -31,16 +28,19 @@ public final class Journal {
     reader = kafka.openReader(topic);
   }
 
-  /** Returns a number that changes when the topic is created again. */
-  public long readJournalId() throws IOException {
-    journalId = kafka.describeTopic(topic).topicId().getLeastSignificantBits();
-    idCheckNanos = System.nanoTime();
+  /**
+   * Returns a number that changes when the topic is created again, as of the last {@link
+   * #readEndOffset}.
+   */
+  public long getJournalId() {
     return journalId;
   }
 
   public long readEndOffset() throws IOException {
     long startNanos = System.nanoTime();
-    lastEndOffset = reader.readEndOffset();
+    PartitionLeader.Answer end = reader.readEnd();
+    lastEndOffset = end.offset();
+    journalId = end.topicId();
     endReadAtNanos = startNanos;
     return lastEndOffset;
   }
@@ -54,12 +54,10 @@ public final class Journal {
 
   /** Throws {@link SourceTrimmedException} unless the journal continues {@code progress}. */
   public long readEndOffset(MarkerNode.Progress progress) throws IOException {
-    boolean isIdStale = System.nanoTime() - idCheckNanos >= ID_CHECK_INTERVAL_NANOS;
-    if ((isIdStale || journalId != progress.journalId())
-        && readJournalId() != progress.journalId()) {
+    long endOffset = readEndOffset();
+    if (journalId != progress.journalId()) {
       throw new SourceTrimmedException("topic '" + topic + "' was deleted and created again");
     }
-    long endOffset = readEndOffset();
     if (endOffset < progress.journalOffset()) {
       throw reader.describeLoss(endOffset);
     }

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -18,8 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -34,6 +31,7 @@ public final class KafkaConnection implements Closeable {
   private static final long MIN_REQUEST_TIMEOUT_MS = 1000;
 
   private final Properties sharedProperties = new Properties();
+  private final S3Config config;
   private final Duration timeout;
   private final Duration requestTimeout;
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
@@ -41,6 +39,7 @@ public final class KafkaConnection implements Closeable {
   private final Producer<byte[], byte[]> producer;
 
   public KafkaConnection(S3Config config) throws IOException {
+    this.config = config;
     timeout = config.getRequestTimeout();
     requestTimeout =
         Duration.ofMillis(Math.max(MIN_REQUEST_TIMEOUT_MS, timeout.toMillis() / REQUESTS_PER_CALL));
@@ -48,9 +47,7 @@ public final class KafkaConnection implements Closeable {
       sharedProperties.load(
           new StringReader(Files.readString(config.journalPropertiesFile()).replace("\uFEFF", "")));
     }
-    sharedProperties.put(
-        "bootstrap.servers",
-        config.journalServers().stream().map(Address::toString).collect(Collectors.joining(",")));
+    sharedProperties.put("bootstrap.servers", getBootstrapServers());
     sharedProperties.put("enable.metrics.push", "false");
     // The defaults grow to 1 s, which would be added to a broker's failover.
     sharedProperties.put("retry.backoff.ms", "20");
@@ -86,18 +83,13 @@ public final class KafkaConnection implements Closeable {
 
   /** Returns a reader of partition 0 of {@code topic}, which is closed with this connection. */
   public TopicReader openReader(String topic) throws IOException {
-    // A reader polls only for records that exist. A waiting fetch would delay the next request on
-    // its connection.
-    KafkaConsumer<byte[], byte[]> consumer =
-        createConsumer("auto.offset.reset=none", "fetch.max.wait.ms=0");
-    TopicReader reader = new TopicReader(consumer, topic, timeout, requestTimeout);
-    closeActions.push(
-        () -> {
-          synchronized (reader) {
-            consumer.close(CloseOptions.timeout(Duration.ZERO));
-          }
-        });
+    TopicReader reader = new TopicReader(this, config, topic, requestTimeout);
+    closeActions.push(reader::close);
     return reader;
+  }
+
+  String getBootstrapServers() {
+    return config.journalServers().stream().map(Address::toString).collect(Collectors.joining(","));
   }
 
   /** Returns a consumer that the caller must close. Any thread may call this. */
@@ -128,14 +120,6 @@ public final class KafkaConnection implements Closeable {
 
   public Admin getAdmin() {
     return admin;
-  }
-
-  public TopicDescription describeTopic(String topic) throws IOException {
-    return awaitReply(
-            "describe topic '" + topic + "'", admin.describeTopics(List.of(topic)).allTopicNames())
-        .values()
-        .iterator()
-        .next();
   }
 
   /** Throws an {@link IOException} whose cause is Kafka's exception. */

@@ -1,6 +1,7 @@
 package io.crosscut.s3.log;
 
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.codec.Hashes;
 import io.crosscut.s3.log.MarkerNode.Link;
 import io.crosscut.s3.log.TopicReader.Batch;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 
 /** The marker topic, with a cache from which an agent that is caught up reads. Thread-safe. */
@@ -56,6 +58,18 @@ public final class MarkerLog {
   /** Reads a node whose link an earlier call has verified. */
   public MarkerNode readNode(long offset) throws IOException {
     return MarkerNode.decodeNode(readValue(offset));
+  }
+
+  /** Returns the newest record, of any branch; empty if the topic has none that is a node. */
+  public Optional<MarkerNode> readLastNode() throws IOException {
+    long endOffset = reader.readEndOffset();
+    try {
+      return endOffset == 0
+          ? Optional.empty()
+          : Optional.of(MarkerNode.decodeNode(fetchValue(endOffset - 1)));
+    } catch (SourceTrimmedException | CorruptDataException e) {
+      return Optional.empty();
+    }
   }
 
   /** Returns the nodes after {@code start} up to {@code end}, which must descend from it. */

@@ -31,6 +31,9 @@ public record MarkerNode(
 
   private static final int FORMAT_VERSION = 1;
 
+  /** Adds {@code isJournalReplaced} and {@code baseline}. Only nodes that have one use it. */
+  private static final int EXTENDED_FORMAT_VERSION = 2;
+
   /** The offset of a node in the topic, and the hash of its bytes. */
   public record Link(long offset, long hash) {}
 
@@ -59,6 +62,9 @@ public record MarkerNode(
    * @param maxSecond no version in the cut is newer
    * @param newestVersion the last that the server wrote of those in the cut, and so the first that
    *     an old disk lacks; null while none is known
+   * @param isJournalReplaced whether clients can have positions of a journal that no longer exists
+   * @param baseline only in the node of a snapshot: the last marker of an earlier generation, whose
+   *     versions the bucket must still have
    */
   public record Progress(
       long generation,
@@ -66,13 +72,20 @@ public record MarkerNode(
       long journalOffset,
       long maxSecond,
       Listing listing,
-      @Nullable ObjectVersion newestVersion) {}
+      @Nullable ObjectVersion newestVersion,
+      boolean isJournalReplaced,
+      @Nullable Link baseline) {}
 
   byte[] encodeNode() {
-    ByteWriter output = new ByteWriter().writeByte(FORMAT_VERSION);
+    ByteWriter output = new ByteWriter();
+    if (progress.isJournalReplaced() || progress.baseline() != null) {
+      output.writeByte(EXTENDED_FORMAT_VERSION).writeByte(progress.isJournalReplaced() ? 1 : 0);
+      encodeLink(progress.baseline(), output);
+    } else {
+      output.writeByte(FORMAT_VERSION);
+    }
+    encodeLink(parent, output);
     output
-        .writeLong(parent == null ? -1 : parent.offset())
-        .writeLong(parent == null ? 0 : parent.hash())
         .writeLong(progress.generation())
         .writeLong(progress.journalId())
         .writeLong(progress.journalOffset())
@@ -94,10 +107,14 @@ public record MarkerNode(
 
   public static MarkerNode decodeNode(byte[] bytes) throws CorruptDataException {
     ByteReader input = new ByteReader(bytes, 0, bytes.length);
-    if (input.readByte() != FORMAT_VERSION) {
+    int formatVersion = input.readByte();
+    boolean isExtended = formatVersion == EXTENDED_FORMAT_VERSION;
+    if (formatVersion != FORMAT_VERSION && !isExtended) {
       throw new CorruptDataException("a later release has written the marker topic");
     }
-    Link parent = new Link(input.readLong(), input.readLong());
+    boolean isJournalReplaced = isExtended && input.readByte() != 0;
+    Link baseline = isExtended ? decodeLink(input) : null;
+    Link parent = decodeLink(input);
     Progress progress =
         new Progress(
             input.readLong(),
@@ -105,7 +122,9 @@ public record MarkerNode(
             input.readLong(),
             input.readLong(),
             new Listing(input.readLong(), input.readLong(), input.readLong()),
-            input.readByte() == 0 ? null : decodeVersion(input));
+            input.readByte() == 0 ? null : decodeVersion(input),
+            isJournalReplaced,
+            baseline);
     DependencyToken dependencies = DependencyToken.decodeBytes(input.readBytes(input.readVarInt()));
     int untrackedCount = input.readVarInt();
     List<Entry> entries = new ArrayList<>();
@@ -113,8 +132,16 @@ public record MarkerNode(
       boolean isSuperseded = input.readByte() != 0;
       entries.add(new Entry(decodeVersion(input), isSuperseded));
     }
-    return new MarkerNode(
-        parent.offset() < 0 ? null : parent, progress, entries, dependencies, untrackedCount);
+    return new MarkerNode(parent, progress, entries, dependencies, untrackedCount);
+  }
+
+  private static void encodeLink(@Nullable Link link, ByteWriter output) {
+    output.writeLong(link == null ? -1 : link.offset()).writeLong(link == null ? 0 : link.hash());
+  }
+
+  private static @Nullable Link decodeLink(ByteReader input) throws CorruptDataException {
+    Link link = new Link(input.readLong(), input.readLong());
+    return link.offset() < 0 ? null : link;
   }
 
   public static void encodeVersion(ObjectVersion version, ByteWriter output) {

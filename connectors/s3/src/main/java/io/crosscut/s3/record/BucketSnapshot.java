@@ -13,6 +13,7 @@ import io.crosscut.s3.bucket.Bucket;
 import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.bucket.Retries;
 import io.crosscut.s3.bucket.ValueCache;
+import io.crosscut.s3.cut.HistoryComparison;
 import io.crosscut.s3.cut.SnapshotListing;
 import io.crosscut.s3.log.MarkerNode;
 import java.io.IOException;
@@ -31,6 +32,7 @@ public final class BucketSnapshot implements SourceSnapshot {
   private static final int MAX_VERSION_BYTES = 4096;
 
   private final SnapshotListing listing;
+  private final HistoryComparison comparison;
   private final RecordFetcher fetcher;
   private final Marker marker;
 
@@ -41,9 +43,15 @@ public final class BucketSnapshot implements SourceSnapshot {
   private final Deque<ObjectVersion> listedObjects = new ArrayDeque<>();
   private final AtomicLong listedBytes = new AtomicLong();
 
-  public BucketSnapshot(Bucket bucket, SnapshotListing listing, Marker marker, long generation)
+  public BucketSnapshot(
+      Bucket bucket,
+      SnapshotListing listing,
+      HistoryComparison comparison,
+      Marker marker,
+      long generation)
       throws IOException {
     this.listing = listing;
+    this.comparison = comparison;
     this.marker = marker;
     fetcher = new RecordFetcher(bucket, new ValueCache(), Retries.RESTART_DURATION);
     blobIdPrefix = ~generation;
@@ -76,7 +84,9 @@ public final class BucketSnapshot implements SourceSnapshot {
       }
       byteCount += recordBytes;
     }
-    return fetcher.isEmpty() && listing.isFinished();
+    return fetcher.isEmpty()
+        && listing.isFinished()
+        && Retries.retryFor(Retries.RESTART_DURATION, comparison::advanceComparison);
   }
 
   @Override

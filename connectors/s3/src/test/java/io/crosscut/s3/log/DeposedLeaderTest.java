@@ -1,0 +1,52 @@
+package io.crosscut.s3.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.s3.S3Config;
+import io.crosscut.s3.log.ScriptedBroker.View;
+import io.crosscut.s3.log.TopicReader.TopicRecord;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeposedLeaderTest {
+  /** The former leader has no record at its end, and refuses the offsets above that. */
+  @ParameterizedTest
+  @ValueSource(longs = {10, 11})
+  void readerFollowsTheSuccessorOfALeaderThatStillAnswers(long offset) throws Exception {
+    try (ScriptedBroker former = new ScriptedBroker(0);
+        ScriptedBroker successor = new ScriptedBroker(1)) {
+      former.view = new View(0, List.of(former, successor), 10);
+      successor.view = former.view;
+      try (KafkaConnection kafka = new KafkaConnection(createConfig(former))) {
+        TopicReader reader = kafka.openReader(ScriptedBroker.TOPIC);
+        assertThat(reader.readEndOffset()).isEqualTo(10);
+
+        successor.view = new View(1, List.of(successor), 20);
+
+        assertThat(reader.readEndOffset()).isEqualTo(20);
+        assertThat(reader.readBatch(offset, 20).records())
+            .extracting(TopicRecord::offset)
+            .startsWith(offset);
+      }
+    }
+  }
+
+  private static S3Config createConfig(ScriptedBroker bootstrapServer) {
+    return new S3Config(
+        "objects",
+        "127.0.0.1",
+        "bucket",
+        List.of(),
+        "us-east-1",
+        Path.of("unused"),
+        /* caFile= */ null,
+        List.of(bootstrapServer.getAddress()),
+        /* journalPropertiesFile= */ null,
+        /* requestTimeoutS= */ 20,
+        /* listingIntervalS= */ null,
+        /* listingVersionsPerS= */ null,
+        /* maxUploadS= */ null);
+  }
+}
