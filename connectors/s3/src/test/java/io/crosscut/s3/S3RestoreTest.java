@@ -1,5 +1,6 @@
 package io.crosscut.s3;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,14 +16,18 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -143,6 +148,81 @@ class S3RestoreTest {
         .asString()
         .contains("versioning");
     assertThat(destination.readTexts()).isEqualTo(Map.of("key-0000", "0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 17 << 20})
+  void headersOutsideAsciiKeepTheirBytes(int contentBytes) throws Exception {
+    // The backup stores each byte of a header as one character.
+    String utf8 = new String("É\u202F日本  ç.pdf".getBytes(UTF_8), ISO_8859_1);
+    Map<String, String> headers =
+        Map.of(
+            "content-disposition",
+            "attachment; filename=\"" + utf8 + "\"",
+            "content-type",
+            "application/pdf; name=" + utf8,
+            "content-language",
+            "fr",
+            "x-amz-meta-owner",
+            utf8,
+            "x-amz-meta-latin",
+            "Müller");
+
+    assertThat(loadBucket(new StoredObjects(List.of("key"), headers, contentBytes))).isEmpty();
+
+    HeadObjectResponse restored =
+        destination.plainClient.headObject(r -> r.bucket(destination.name).key("key"));
+    assertThat(restored.contentLength()).isEqualTo(contentBytes);
+    headers.forEach(
+        (name, value) ->
+            assertThat(restored.sdkHttpResponse().firstMatchingHeader(name)).contains(value));
+  }
+
+  @Test
+  void refusedObjectIsNamedAndTheOthersAreRestored() throws Exception {
+    List<String> keys = new ArrayList<>(List.of("a//b"));
+    IntStream.range(1000, 2100).forEach(number -> keys.add("key-" + number));
+    StagedSource source = new StoredObjects(keys, Map.of(), 1);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> loadBucket(source))
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("'a//b'");
+    }
+
+    assertThat(
+            destination
+                .plainClient
+                .listObjectsV2Paginator(r -> r.bucket(destination.name).prefix("key-"))
+                .contents())
+        .hasSize(1100);
+  }
+
+  @Test
+  void destinationWithADefaultRetentionIsRestored() throws Exception {
+    S3Client client = destination.plainClient;
+    String name = destination.name;
+    client.deleteBucket(request -> request.bucket(name));
+    client.createBucket(request -> request.bucket(name).objectLockEnabledForBucket(true));
+    client.putObjectLockConfiguration(
+        request ->
+            request
+                .bucket(name)
+                .objectLockConfiguration(
+                    lock ->
+                        lock.objectLockEnabled("Enabled")
+                            .rule(r -> r.defaultRetention(d -> d.mode("COMPLIANCE").days(1)))));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(loadBucket(new GeneratedSource(1, false)))
+          .singleElement()
+          .asString()
+          .contains(".crosscut-restore-incomplete-");
+    }
+
+    assertThat(destination.readTexts()).isEqualTo(Map.of("key-0000", "0"));
+    assertThat(client.listObjectVersions(request -> request.bucket(name)).deleteMarkers())
+        .hasSize(1);
   }
 
   private List<String> loadBucket(StagedSource source) throws IOException {

@@ -23,8 +23,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * Uploads a staged cut to an empty bucket. From before the first object until after the last, the
@@ -82,12 +85,14 @@ public final class BucketLoader implements MutationVisitor {
         source.scanStream(0, loader);
         loader.writeCheckpoint(true);
       }
-      deleteMarkerObject(bucket, state.markerKey());
-      return bucket.readStatus().isVersioned()
-          ? List.of()
-          : List.of(
-              "enable the versioning of bucket '%s' before it is backed up"
-                  .formatted(bucket.getName()));
+      List<String> warnings = new ArrayList<>(uploader.listWarnings());
+      deleteMarkerObject(bucket, state.markerKey()).ifPresent(warnings::add);
+      if (!bucket.readStatus().isVersioned()) {
+        warnings.add(
+            "enable the versioning of bucket '%s' before it is backed up"
+                .formatted(bucket.getName()));
+      }
+      return warnings;
     }
   }
 
@@ -130,10 +135,14 @@ public final class BucketLoader implements MutationVisitor {
   }
 
   private void writeCheckpoint(boolean isComplete) throws IOException {
-    uploader.awaitUploads();
-    writeState(
-        stateFile,
-        new LoadState(startState.location(), startState.markerKey(), objectCount, isComplete));
+    // No checkpoint passes a refused object, so a repeated restore tries it again.
+    if (uploader.awaitUploads()) {
+      writeState(
+          stateFile,
+          new LoadState(startState.location(), startState.markerKey(), objectCount, isComplete));
+    } else if (isComplete) {
+      throw uploader.describeRefusals();
+    }
   }
 
   /** Returns where to start, or throws if the bucket has anything that this restore did not put. */
@@ -160,7 +169,13 @@ public final class BucketLoader implements MutationVisitor {
         "write '" + markerKey + "'",
         client ->
             client.putObject(
-                request -> request.bucket(bucket.getName()).key(markerKey), RequestBody.empty()));
+                request ->
+                    request
+                        .bucket(bucket.getName())
+                        .key(markerKey)
+                        // A bucket with a default retention requires a checksum.
+                        .contentMD5(Md5Utils.md5AsBase64(new byte[0])),
+                RequestBody.empty()));
     for (ObjectVersion marker : listFirstVersions(bucket, MARKER_KEY_PREFIX)) {
       if (!marker.key().equals(markerKey)) {
         throw describeNonEmptyBucket(bucket, marker);
@@ -168,19 +183,35 @@ public final class BucketLoader implements MutationVisitor {
     }
   }
 
-  /** Deletes by version id, which leaves no delete marker. */
-  private static void deleteMarkerObject(Bucket bucket, String markerKey) throws IOException {
-    for (ObjectVersion version : listFirstVersions(bucket, markerKey)) {
-      bucket.callServer(
-          "delete '" + markerKey + "'",
-          client ->
-              client.deleteObject(
-                  request ->
-                      request
-                          .bucket(bucket.getName())
-                          .key(version.key())
-                          .versionId(version.versionId())));
+  /**
+   * Deletes by version id, which leaves no delete marker. If a retention forbids that, a delete
+   * marker hides the object, and the result is a warning.
+   */
+  private static Optional<String> deleteMarkerObject(Bucket bucket, String markerKey)
+      throws IOException {
+    try {
+      // From the oldest, so that a refusal leaves the delete marker of an earlier attempt.
+      for (ObjectVersion version : listFirstVersions(bucket, markerKey).reversed()) {
+        deleteObject(bucket, markerKey, version.versionId());
+      }
+      return Optional.empty();
+    } catch (RefusedException e) {
+      if (bucket.describeVersion(markerKey, null).isPresent()) {
+        deleteObject(bucket, markerKey, null);
+      }
+      return Optional.of(
+          "the empty object '%s' is deleted, but remains as a noncurrent version: %s"
+              .formatted(markerKey, e.getMessage()));
     }
+  }
+
+  private static void deleteObject(Bucket bucket, String key, @Nullable String versionId)
+      throws IOException {
+    bucket.callServer(
+        "delete '" + key + "'",
+        client ->
+            client.deleteObject(
+                request -> request.bucket(bucket.getName()).key(key).versionId(versionId)));
   }
 
   private static List<ObjectVersion> listFirstVersions(Bucket bucket, String prefix)

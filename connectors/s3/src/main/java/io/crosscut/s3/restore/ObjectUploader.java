@@ -1,7 +1,9 @@
 package io.crosscut.s3.restore;
 
 import io.crosscut.s3.bucket.Bucket;
+import io.crosscut.s3.bucket.Bucket.RefusedException;
 import io.crosscut.s3.bucket.ObjectHeader;
+import io.crosscut.s3.bucket.RawHeaders;
 import io.crosscut.s3.bucket.Retries;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -9,11 +11,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -34,7 +40,15 @@ final class ObjectUploader implements AutoCloseable {
   /** A small upload counts as this much, which allows 32 at a time. */
   private static final int MIN_RESERVED_BYTES = MAX_BUFFER_BYTES / 32;
 
+  private static final int MAX_NAMED_REFUSAL_COUNT = 20;
+
+  /** The server refuses this object's key, size or headers, and may accept the others. */
+  private static final Set<Integer> OBJECT_STATUS_CODES = Set.of(400, 409, 413, 414, 431);
+
   private final Bucket bucket;
+  private final AtomicLong refusedCount = new AtomicLong();
+  private final Queue<String> firstRefusals = new ConcurrentLinkedQueue<>();
+  private final AtomicLong encodedCount = new AtomicLong();
   private final ExecutorService uploads = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore freeBytes = new Semaphore(MAX_BUFFER_BYTES);
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
@@ -53,6 +67,8 @@ final class ObjectUploader implements AutoCloseable {
         () -> {
           try (InputStream input = value.openValue()) {
             uploadObject(key, input, valueBytes, partBytes);
+          } catch (RefusedException e) {
+            recordRefusal(e);
           } catch (Throwable e) {
             // Also an Error, so that no checkpoint passes an object that is missing.
             firstFailure.compareAndSet(null, e);
@@ -62,17 +78,40 @@ final class ObjectUploader implements AutoCloseable {
         });
   }
 
-  /** Returns once every started upload has succeeded. */
-  void awaitUploads() throws IOException {
+  /** Waits for the started uploads, and returns whether the server has accepted every object. */
+  boolean awaitUploads() throws IOException {
     freeBytes.acquireUninterruptibly(MAX_BUFFER_BYTES);
     freeBytes.release(MAX_BUFFER_BYTES);
     throwFailure();
+    return refusedCount.get() == 0;
+  }
+
+  IOException describeRefusals() {
+    return new IOException(
+        "bucket '%s' has refused %d of the cut's objects, and has all others:%n%s"
+            .formatted(bucket.getName(), refusedCount.get(), String.join("\n", firstRefusals)));
+  }
+
+  List<String> listWarnings() {
+    return encodedCount.get() == 0
+        ? List.of()
+        : List.of(
+            "bucket '%s' refuses metadata outside ASCII, so %d objects have it in the encoding of RFC 2047"
+                .formatted(bucket.getName(), encodedCount.get()));
   }
 
   @Override
   public void close() {
     uploads.shutdownNow();
     uploads.close();
+  }
+
+  private void recordRefusal(RefusedException refusal) {
+    if (!OBJECT_STATUS_CODES.contains(refusal.getStatusCode())) {
+      firstFailure.compareAndSet(null, refusal);
+    } else if (refusedCount.incrementAndGet() <= MAX_NAMED_REFUSAL_COUNT) {
+      firstRefusals.add(String.valueOf(refusal.getMessage()));
+    }
   }
 
   private void throwFailure() throws IOException {
@@ -86,42 +125,40 @@ final class ObjectUploader implements AutoCloseable {
       throws IOException {
     ObjectHeader header = ObjectHeader.readHeader(input);
     long contentBytes = valueBytes - header.encodeHeader().length;
-    AwsRequestOverrideConfiguration.Builder overrides = AwsRequestOverrideConfiguration.builder();
-    for (Map.Entry<String, String> entry : header.values().entrySet()) {
-      overrides.putHeader(entry.getKey(), entry.getValue());
-    }
+    UploadHeaders headers = UploadHeaders.splitHeader(header);
     if (contentBytes > partBytes) {
-      uploadParts(key, overrides.build(), input, contentBytes, partBytes);
+      uploadParts(key, headers, input, contentBytes, partBytes);
       return;
     }
     byte[] content = readBytes(input, contentBytes);
-    callServer(
+    sendWithHeaders(
         key,
-        client ->
-            client.putObject(
-                request ->
-                    request
-                        .bucket(bucket.getName())
-                        .key(key)
-                        .contentMD5(Md5Utils.md5AsBase64(content))
-                        .overrideConfiguration(overrides.build()),
-                createBody(content)));
+        headers,
+        overrides ->
+            client ->
+                client.putObject(
+                    request ->
+                        request
+                            .bucket(bucket.getName())
+                            .key(key)
+                            .contentMD5(Md5Utils.md5AsBase64(content))
+                            .overrideConfiguration(overrides),
+                    createBody(content)));
   }
 
   private void uploadParts(
-      String key,
-      AwsRequestOverrideConfiguration headers,
-      InputStream input,
-      long contentBytes,
-      int partBytes)
+      String key, UploadHeaders headers, InputStream input, long contentBytes, int partBytes)
       throws IOException {
     String name = bucket.getName();
     String uploadId =
-        callServer(
+        sendWithHeaders(
                 key,
-                client ->
-                    client.createMultipartUpload(
-                        request -> request.bucket(name).key(key).overrideConfiguration(headers)))
+                headers,
+                overrides ->
+                    client ->
+                        client.createMultipartUpload(
+                            request ->
+                                request.bucket(name).key(key).overrideConfiguration(overrides)))
             .uploadId();
     try {
       List<CompletedPart> parts = new ArrayList<>();
@@ -170,6 +207,26 @@ final class ObjectUploader implements AutoCloseable {
                         createBody(content)))
             .eTag();
     return CompletedPart.builder().partNumber(partNumber).eTag(eTag).build();
+  }
+
+  private <T> T sendWithHeaders(
+      String key,
+      UploadHeaders headers,
+      Function<AwsRequestOverrideConfiguration, Bucket.Request<T>> request)
+      throws IOException {
+    try {
+      return callServer(
+          key,
+          RawHeaders.addHeaders(headers.rawValues(), request.apply(headers.createOverrides())));
+    } catch (RefusedException e) {
+      UploadHeaders encoded = headers.encodeMetadata();
+      if (encoded.equals(headers)) {
+        throw e;
+      }
+      T result = sendWithHeaders(key, encoded, request);
+      encodedCount.incrementAndGet();
+      return result;
+    }
   }
 
   private <T> T callServer(String key, Bucket.Request<T> request) throws IOException {
