@@ -24,7 +24,7 @@ the last replayed commit, because `pg_rewind` needs a restart. A replica that is
 | Loss | Options | Choice |
 |---|---|---|
 | A read on a replica, and a failover to one with less WAL | Its timeline, which needs `pg_read_all_stats`; the last replayed commit's time, which gives a token an entry for each read; a lower bound from the control file | The bound. It lags until the replica writes a page, so it flags only after a fork that the survey could not prove |
-| A read of another session's `SET synchronous_commit = off` | Flag every read beyond the end, which flags correct failovers under load; send the snapshot; count completed transactions, which misses a loss behind a flushed but invisible commit | The evidence is the same with and without the loss, so it is an untracked write (rule 22), and a wait is `UNPROVEN`. A bit in the history exempts positions after the session's own synchronous commit, which are most |
+| A read of another session's `SET synchronous_commit = off` | Flag every read beyond the end, which flags correct failovers under load; send the snapshot; count completed transactions, which misses a loss behind a flushed but invisible commit | The evidence is the same with and without the loss, so it is an untracked write (rule 22), and a wait is `UNPROVEN`. A bit in the history exempted positions after the session's own synchronous commit, until [KB2203](kb2203-postgres-commit-beyond-the-end.md) |
 | Several restarts between two markers, or a run that the markers have forgotten | Trust `pg_last_wal_replay_lsn()`, which names only the last recovery; scan for the first shutdown checkpoint | The scan. It can be as long as the backlog, so its result is kept across reconnections. A run that no marker knows is judged by every end before its position, and is otherwise untracked: flagging it would flag each idle process after a restart |
 
 ## Servers that the survey did not ask (KB400)

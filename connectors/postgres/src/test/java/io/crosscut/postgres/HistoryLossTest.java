@@ -145,10 +145,10 @@ class HistoryLossTest {
     Marker proposal = backup.proposeMarker();
 
     assertThat(backup.source.extendMarker(proposal, List.of(committed, read)))
-        .isEqualTo(new MarkerExtension(proposal, List.of(), List.of(read)));
+        .isEqualTo(new MarkerExtension(proposal, List.of(), List.of(committed, read)));
     assertThat(List.of(committed, read))
         .map(WalPosition.decodeMarker(proposal)::findPresence)
-        .containsExactly(Presence.PRESENT, Presence.UNVERIFIABLE);
+        .containsOnly(Presence.UNVERIFIABLE);
   }
 
   @Test
@@ -212,6 +212,34 @@ class HistoryLossTest {
     assertThatThrownBy(backup::proposeMarker).isInstanceOf(SourceDivergedException.class);
     server.executeSql("INSERT INTO payment SELECT generate_series(1, 2000)");
     assertThatThrownBy(backup::proposeMarker).isInstanceOf(SourceDivergedException.class);
+  }
+
+  @Test
+  void synchronousCommitThatAnOldDiskLostAfterTheLastMarkerIsNotConfirmed() throws Exception {
+    backup.source.reconnect();
+    Path image = directory.resolve("image");
+    // The copy has the last marker and is of the same run, like a snapshot of the volume.
+    server.getProcess().pause();
+    Commands.runCommand(
+        new ProcessBuilder("cp", "-a", server.getDataDirectory().toString(), image.toString()),
+        Duration.ofMinutes(5));
+    server.getProcess().resume();
+    PositionDependency lost;
+    try (TrackedClient writer = new TrackedClient(server)) {
+      lost = writer.executeSql("INSERT INTO payment VALUES (1)");
+    }
+    server.close();
+    new SystemDisk().deleteRecursively(server.getDataDirectory());
+    Files.move(image, server.getDataDirectory());
+    server.start();
+
+    Marker proposal = backup.proposeMarker();
+
+    assertThat(server.queryValue("SELECT count(*) FROM payment")).isEqualTo("0");
+    assertThat(WalPosition.decodeMarker(proposal).findPresence(lost))
+        .isEqualTo(Presence.UNVERIFIABLE);
+    assertThat(backup.source.extendMarker(proposal, List.of(lost)).unverifiable())
+        .containsExactly(lost);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.crosscut.connector.external.ServerInspection.Finding;
+import io.crosscut.connector.external.ServerInspection.Severity;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.InvalidKeyException;
 import io.crosscut.platform.system.PortReservation;
@@ -67,6 +68,9 @@ class InspectionTest {
               "ALTER ROLE crosscut NOREPLICATION",
               "REVOKE EXECUTE ON FUNCTION pg_drop_replication_slot FROM PUBLIC",
               "CREATE UNLOGGED TABLE cache (id int PRIMARY KEY)",
+              "CREATE UNLOGGED TABLE numbered (id serial)",
+              "CREATE UNLOGGED SEQUENCE payment_id",
+              "ALTER ROLE application SET synchronous_commit = off",
               "CREATE DATABASE closed",
               "REVOKE CONNECT ON DATABASE closed FROM PUBLIC");
 
@@ -81,7 +85,10 @@ class InspectionTest {
               tuple(ERROR, "REPLICATION"),
               tuple(ERROR, "pg_drop_replication_slot(name)"),
               tuple(WARNING, "synchronous_commit"),
+              tuple(WARNING, "synchronous_commit"),
               tuple(WARNING, "public.cache"),
+              tuple(WARNING, "public.numbered"),
+              tuple(WARNING, "public.payment_id"),
               tuple(WARNING, "closed"));
       assertThatThrownBy(backup::seedSource).hasMessageContaining("max_slot_wal_keep_size = -1");
 
@@ -100,7 +107,7 @@ class InspectionTest {
   }
 
   @Test
-  void unreachableReplicaIsAWarningAndAnUnreachablePrimaryAnException() throws Exception {
+  void unreachableReplicaIsNoErrorAndAnUnreachablePrimaryAnException() throws Exception {
     try (PortReservation ports = new PortReservation()) {
       Address unused = ports.allocateAddress();
       Path passwordFile = cluster.getPasswordFile();
@@ -109,7 +116,8 @@ class InspectionTest {
               inspectServer(createConfig(List.of(unused, server.getAddress()), passwordFile, null)))
           .extracting(Finding::severity, Finding::subject)
           .containsExactly(
-              tuple(WARNING, "addresses"), tuple(WARNING, "synchronous_standby_names"));
+              tuple(Severity.UNREACHABLE, "addresses"),
+              tuple(WARNING, "synchronous_standby_names"));
       assertThatThrownBy(() -> inspectServer(createConfig(List.of(unused), passwordFile, null)))
           .isInstanceOf(IOException.class)
           .hasMessageContaining(unused.toString());

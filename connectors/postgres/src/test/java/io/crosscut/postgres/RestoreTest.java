@@ -11,6 +11,7 @@ import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ForwardingDisk;
 import io.crosscut.platform.codec.ByteWriter;
@@ -32,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -130,6 +132,7 @@ class RestoreTest {
   void drillScansEveryDatabaseAndFindsAReplayThatEndsEarly() throws Exception {
     server.executeSql("CREATE DATABASE \"-a 'b\"", "CREATE TABLE \"a $$ b\" (id int)");
     try {
+      server.executeSql("CREATE PUBLICATION changes FOR ALL TABLES");
       backup.seedSource();
       server.executeSql("INSERT INTO payment SELECT generate_series(1, 50)");
       Marker cut = backup.saveCut();
@@ -156,7 +159,33 @@ class RestoreTest {
       assertThatThrownBy(new PostgresRecovery(damagedCopy, cutLsn, searchPath)::verifyRecovery)
           .hasMessageContaining("but the cut ends at " + Lsn.formatLsn(cutLsn));
     } finally {
-      server.executeSql("DROP DATABASE \"-a 'b\"");
+      server.executeSql("DROP DATABASE \"-a 'b\"", "DROP PUBLICATION IF EXISTS changes");
+    }
+  }
+
+  @Test
+  void onlyTheOwnerCanAccessTheFilesOfACopy() throws Exception {
+    try (Stream<Path> paths = Files.walk(backup.restoreCut(backup.seedSource()))) {
+      for (Path path : paths.filter(path -> !Files.isSymbolicLink(path)).toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as("mode of %s", path)
+            .endsWith("------");
+      }
+    }
+  }
+
+  /** Neither the WAL nor a base backup has its value, and the agent's role may not read it. */
+  @Test
+  @KnownBug(ids = "KB1802", failure = "next value of the copy's sequence")
+  void unloggedSequenceContinuesInTheCopy() throws Exception {
+    server.executeSql(
+        "CREATE UNLOGGED SEQUENCE payment_id",
+        "INSERT INTO payment SELECT nextval('payment_id') FROM generate_series(1, 100)");
+
+    try (PostgresServer copy = backup.startCopy(backup.seedSource())) {
+      assertThat(Long.parseLong(copy.queryValue("SELECT nextval('payment_id')")))
+          .as("next value of the copy's sequence")
+          .isGreaterThan(100);
     }
   }
 

@@ -51,7 +51,7 @@ final class DoctorCommand extends ClusterCommand implements Callable<Integer> {
     boolean passed =
         sources.stream()
             .flatMap(source -> source.findings.stream())
-            .noneMatch(finding -> finding.severity() == Severity.ERROR);
+            .allMatch(finding -> finding.severity() == Severity.WARNING);
     reportOption.printReport(new Result(passed, sources), DoctorCommand::formatResult);
     return passed ? Main.EXIT_SUCCESS : Main.EXIT_FAILURE;
   }

@@ -10,6 +10,8 @@ public interface ServerInspection {
   enum Severity {
     /** A promise would break, so an agent refuses the source. */
     ERROR,
+    /** One of several servers does not answer. The backup continues, but {@code doctor} fails. */
+    UNREACHABLE,
     /** Something is not covered, such as an unlogged table. */
     WARNING
   }

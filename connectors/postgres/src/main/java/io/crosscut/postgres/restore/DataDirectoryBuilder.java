@@ -15,9 +15,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +67,7 @@ final class DataDirectoryBuilder {
     }
     linkTablespaces(dataDirectory);
     moveSegments(wal, history);
-    Files.setPosixFilePermissions(files, PosixFilePermissions.fromString("rwx------"));
+    restrictAccess();
     disk.syncDirectory(files);
     disk.rename(files, dataDirectory);
     disk.syncDirectory(dataDirectory.toAbsolutePath().resolve(".."));
@@ -170,6 +172,20 @@ final class DataDirectoryBuilder {
       writeFile("pg_wal/%08X.history".formatted(history.timeline()), history.formatFile());
     }
     disk.syncDirectory(walDirectory);
+  }
+
+  /** Gives the files the modes of a server's own, which they keep if they are moved or copied. */
+  private void restrictAccess() throws IOException {
+    try (Stream<Path> paths = Files.walk(files)) {
+      for (Iterator<Path> iterator = paths.iterator(); iterator.hasNext(); ) {
+        Path path = iterator.next();
+        if (!Files.isSymbolicLink(path)) {
+          Files.setPosixFilePermissions(
+              path,
+              PosixFilePermissions.fromString(Files.isDirectory(path) ? "rwx------" : "rw-------"));
+        }
+      }
+    }
   }
 
   private void writeFile(String name, String content) throws IOException {

@@ -28,12 +28,15 @@ public record PostgresRecovery(Path dataDirectory, long cutLsn, String searchPat
         WHERE datallowconn AND datconnlimit <> -2 ORDER BY datname
       """;
 
-  /** Also scans the catalogs and TOAST tables, but counts only the rows of users' tables. */
+  /**
+   * Also scans the catalogs and TOAST tables, but counts only the rows of users' tables. It only
+   * inserts, because a publication of all tables refuses an update without a key.
+   */
   private static final String SCAN_TABLES =
       """
       SET enable_indexscan = off; SET enable_indexonlyscan = off; SET enable_bitmapscan = off;
       CREATE SCHEMA crosscut_drill;
-      CREATE TABLE crosscut_drill.result AS SELECT 0::bigint AS table_count, 0::bigint AS row_count;
+      CREATE TABLE crosscut_drill.result (table_count bigint, row_count bigint);
 
       DO $$ DECLARE relation record; scanned bigint; tables bigint := 0; total bigint := 0; BEGIN
         FOR relation IN SELECT oid::regclass::text AS name, oid >= 16384 AND relkind <> 't' AS is_counted
@@ -43,7 +46,7 @@ public record PostgresRecovery(Path dataDirectory, long cutLsn, String searchPat
           IF relation.is_counted THEN tables := tables + 1; total := total + scanned; END IF;
           COMMIT;
         END LOOP;
-        UPDATE crosscut_drill.result SET table_count = tables, row_count = total;
+        INSERT INTO crosscut_drill.result VALUES (tables, total);
       END $$
       """;
 

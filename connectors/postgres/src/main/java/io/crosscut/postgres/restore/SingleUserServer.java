@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +23,7 @@ final class SingleUserServer {
   private static final int NOBODY_ID = 65_534;
 
   private static final int QUOTED_LOG_LINE_COUNT = 6;
+  private static final Pattern ERROR_PATTERN = Pattern.compile("\\b(ERROR|FATAL|PANIC): ");
   private static final int STOP_TIMEOUT_S = 10;
 
   private final Path dataDirectory;
@@ -91,6 +94,12 @@ final class SingleUserServer {
     try {
       if (process.waitFor() != 0) {
         List<String> lines = new String(Files.readAllBytes(log), UTF_8).lines().toList();
+        // The text of the failed statement and the shutdown's messages follow the error.
+        int firstIndex =
+            IntStream.range(0, lines.size())
+                .filter(index -> ERROR_PATTERN.matcher(lines.get(index)).find())
+                .findFirst()
+                .orElse(Math.max(0, lines.size() - QUOTED_LOG_LINE_COUNT));
         throw new IOException(
             "postgres exited with %d in database '%s': %s"
                 .formatted(
@@ -99,7 +108,8 @@ final class SingleUserServer {
                     String.join(
                         "\n",
                         lines.subList(
-                            Math.max(0, lines.size() - QUOTED_LOG_LINE_COUNT), lines.size()))));
+                            firstIndex,
+                            Math.min(lines.size(), firstIndex + QUOTED_LOG_LINE_COUNT)))));
       }
     } finally {
       // SIGTERM lets the server remove its shared memory.

@@ -3,6 +3,7 @@ package io.crosscut.postgres.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.postgres.PostgresConfig;
 import io.crosscut.postgres.base.BackupDirectory;
 import io.crosscut.postgres.base.BaseFiles;
 import io.crosscut.postgres.base.ServerDescription;
@@ -37,7 +38,14 @@ public final class BaseBackupReader {
    * PROGRESS adds the sizes. Without TABLESPACE_MAP, a tablespace's path is limited to 99 bytes.
    * The agent streams the WAL, so it waits for no archiver.
    */
-  private static final String OPTIONS = "LABEL 'crosscut', PROGRESS, TABLESPACE_MAP, WAIT false";
+  private static final String OPTIONS = "PROGRESS, TABLESPACE_MAP, WAIT false";
+
+  /** A WAL sender that waits for a checkpoint does not notice that its client has left. */
+  private static final String TERMINATE_QUERY =
+      """
+      SELECT count(pg_terminate_backend(pid, ?::bigint)) FROM pg_stat_activity
+      WHERE usename = current_user AND state = 'active' AND starts_with(query, ?)\
+      """;
 
   /** Recovery needs these to be at least as high as in production. */
   private static final String SETTINGS_QUERY =
@@ -61,15 +69,39 @@ public final class BaseBackupReader {
     return new ServerDescription(ServerDescription.FORMAT_VERSION, session.getFormat(), settings);
   }
 
-  /** Writes the server's files to {@code directory}, and returns where their recovery starts. */
+  /**
+   * Checks the free space before a checkpoint loads the server, and ends the earlier base backups
+   * with {@code label}, each of which occupies a WAL sender.
+   */
+  public static void prepareCopy(
+      PostgresConfig config, PrimarySession session, String label, BaseFiles directory)
+      throws IOException {
+    SqlConnection sql = session.getSqlConnection();
+    sql.queryRow(
+        TERMINATE_QUERY,
+        Long.toString(config.getTimeout().toMillis() / 2),
+        formatCommandPrefix(label));
+    directory.requireFreeBytes(ContentInspector.estimateBackupBytes(config, sql));
+  }
+
+  private static String formatCommandPrefix(String label) {
+    return "BASE_BACKUP (LABEL '" + label + "', ";
+  }
+
+  /**
+   * Writes the server's files to {@code directory}, and returns where their recovery starts.
+   *
+   * @param label the same for all agents of one source, and different for any other backup
+   */
   public static long copyFiles(
-      ReplicationConnection connection, Checkpoint checkpoint, BaseFiles directory)
+      ReplicationConnection connection, String label, Checkpoint checkpoint, BaseFiles directory)
       throws IOException {
     try {
       connection.setTimeout(Duration.ofMillis(checkpoint.timeoutMs));
       connection.sendCommand(
-          "BASE_BACKUP (%s, CHECKPOINT '%s')"
-              .formatted(OPTIONS, checkpoint.name().toLowerCase(Locale.ROOT)));
+          "%s%s, CHECKPOINT '%s')"
+              .formatted(
+                  formatCommandPrefix(label), OPTIONS, checkpoint.name().toLowerCase(Locale.ROOT)));
       long startLsn = readHeader(connection, directory);
       connection.setTimeout(DATA_TIMEOUT);
       readArchives(connection, directory);

@@ -16,7 +16,6 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The connections to one run of a primary. A restart of the server ends the SQL connection and so
@@ -26,7 +25,7 @@ public final class PrimarySession implements WalInput, Closeable {
   /** One for the newest WAL, and one for a backlog. */
   public static final int MAX_STREAM_COUNT = 2;
 
-  private static final long MAX_STREAM_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MAX_STREAM_IDLE_NANOS = ServerConnections.SENDER_TIMEOUT.toNanos() / 3;
 
   private static final String IDENTITY_QUERY =
       """
@@ -208,14 +207,17 @@ public final class PrimarySession implements WalInput, Closeable {
           break;
         }
       }
+      boolean isNewStream = !hasStream(timeline, lsn + offset);
       WalStream stream = selectStream(timeline, lsn + offset);
       try {
         stream.readWal(lsn + offset, destination, offset, partLength);
+        offset += partLength;
       } catch (IOException e) {
         streams.removeFirst().stream.close();
-        throw e;
+        if (isNewStream || !stream.hasExceededSenderTimeout()) {
+          throw e;
+        }
       }
-      offset += partLength;
     }
   }
 
@@ -301,6 +303,15 @@ public final class PrimarySession implements WalInput, Closeable {
         (long) randomBits << Integer.SIZE | Long.parseLong(row.get(1)),
         row.get(2).equals("t"),
         maxReplicaCount);
+  }
+
+  private boolean hasStream(long timeline, long lsn) {
+    for (OpenStream open : streams) {
+      if (open.stream.canRead(timeline, lsn)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Moves a stream that can read {@code lsn} to the front, and returns it. */

@@ -12,6 +12,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -19,6 +20,9 @@ import org.postgresql.Driver;
 /** Connects to a source's servers, with the TLS, credentials and timeout of its table. */
 public final class ServerConnections {
   public static final String APPLICATION_NAME = "crosscut-agent";
+
+  /** A server's shutdown waits this long for a WAL stream whose agent does not answer. */
+  static final Duration SENDER_TIMEOUT = Duration.ofSeconds(5);
 
   /**
    * Overrides what the role's or the server's settings could break. A statement timeout would end
@@ -47,6 +51,8 @@ public final class ServerConnections {
     Properties properties = new Properties();
     properties.setProperty("replication", "true");
     properties.setProperty("preferQueryMode", "simple");
+    properties.setProperty(
+        "options", SESSION_OPTIONS + " -c wal_sender_timeout=" + SENDER_TIMEOUT.toMillis());
     return new ReplicationConnection(
         openConnection(config, address, config.getDatabaseName(), properties), address);
   }
@@ -62,7 +68,7 @@ public final class ServerConnections {
     properties.setProperty("tcpKeepAlive", "true");
     properties.setProperty("assumeMinServerVersion", "10");
     properties.setProperty("ApplicationName", APPLICATION_NAME);
-    properties.setProperty("options", SESSION_OPTIONS);
+    properties.putIfAbsent("options", SESSION_OPTIONS);
     properties.setProperty("user", config.user());
     properties.setProperty("sslmode", config.selectSslMode(address));
     setPath(properties, "sslrootcert", config.sslRootCertificateFile());

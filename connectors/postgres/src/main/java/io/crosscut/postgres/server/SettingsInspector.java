@@ -42,6 +42,27 @@ public final class SettingsInspector {
           + " WHERE relpersistence = 'u' AND relkind = 'r' ORDER BY 1 LIMIT "
           + MAX_LISTED_TABLES;
 
+  /** The sequence of an unlogged table is reset together with that table. */
+  private static final String UNLOGGED_SEQUENCE_QUERY =
+      """
+      SELECT oid::regclass::text FROM pg_class sequence
+      WHERE relpersistence = 'u' AND relkind = 'S' AND NOT EXISTS (
+        SELECT FROM pg_depend JOIN pg_class owner ON owner.oid = refobjid
+        WHERE classid = 'pg_class'::regclass AND refclassid = classid AND objid = sequence.oid
+          AND owner.relpersistence = 'u')
+      ORDER BY 1 LIMIT %d\
+      """
+          .formatted(MAX_LISTED_TABLES);
+
+  private static final String OVERRIDE_QUERY =
+      """
+      SELECT concat_ws(' in ', 'role ' || setrole::regrole::text, 'database ' || datname), setting
+      FROM (SELECT NULLIF(setrole, 0) AS setrole, setdatabase, unnest(setconfig) AS setting
+            FROM pg_db_role_setting) override LEFT JOIN pg_database ON oid = setdatabase
+      WHERE setting ~* '^synchronous_commit=(off|false|no|0|local)$' ORDER BY 1 LIMIT %d\
+      """
+          .formatted(MAX_LISTED_TABLES);
+
   private final PostgresConfig config;
   private final String slotName;
   private final List<Finding> findings = new ArrayList<>();
@@ -69,7 +90,7 @@ public final class SettingsInspector {
         } else {
           failures.add(e.getMessage());
           inspector.addFinding(
-              WARNING,
+              Severity.UNREACHABLE,
               "addresses",
               e.getMessage() + ", so its settings are not checked",
               "start that server, or remove " + address + " from addresses");
@@ -83,11 +104,24 @@ public final class SettingsInspector {
     return inspector.findings;
   }
 
-  private void inspectServer(SqlConnection connection) throws IOException {
+  /** Repeats the checks of the settings that a reload or restart can make unsafe. */
+  public static List<Finding> inspectDurability(
+      PostgresConfig config, String slotName, SqlConnection connection) throws IOException {
+    SettingsInspector inspector = new SettingsInspector(config, slotName);
+    inspector.inspectDurability(inspector.readSettings(connection));
+    return inspector.findings;
+  }
+
+  private Settings readSettings(SqlConnection connection) throws IOException {
     Settings settings = new Settings(connection.getAddress());
     connection
         .queryRows("SELECT name, setting FROM pg_settings")
         .forEach(row -> settings.values.put(row.get(0), row.get(1)));
+    return settings;
+  }
+
+  private void inspectServer(SqlConnection connection) throws IOException {
+    Settings settings = readSettings(connection);
     boolean isPrimary = connection.queryRow("SELECT pg_is_in_recovery()").getFirst().equals("f");
     hasPrimary |= isPrimary;
     int majorVersion = settings.getNumber("server_version_num") / 10_000;
@@ -105,6 +139,7 @@ public final class SettingsInspector {
     if (isPrimary) {
       inspectReplication(connection, settings);
       inspectUnloggedTables(connection);
+      inspectOverrides(connection);
     }
   }
 
@@ -219,6 +254,17 @@ public final class SettingsInspector {
     }
   }
 
+  private void inspectOverrides(SqlConnection connection) throws IOException {
+    for (List<String> row : connection.queryRows(OVERRIDE_QUERY)) {
+      addFinding(
+          WARNING,
+          "synchronous_commit",
+          "%s has %s, so a crash or failover can lose acknowledged commits, which flags cuts"
+              .formatted(row.get(0).isEmpty() ? "every role" : row.get(0), row.get(1)),
+          "remove it with ALTER ROLE or ALTER DATABASE, and RESET synchronous_commit");
+    }
+  }
+
   private void inspectUnloggedTables(SqlConnection connection) throws IOException {
     for (List<String> row :
         connection.queryRows("SELECT datname FROM pg_database WHERE datallowconn ORDER BY 1")) {
@@ -232,6 +278,14 @@ public final class SettingsInspector {
               "it is one of %s unlogged tables in database %s, which a restore leaves empty"
                   .formatted(table.get(1), database),
               "run ALTER TABLE " + table.get(0) + " SET LOGGED, if its rows matter");
+        }
+        for (List<String> sequence : other.queryRows(UNLOGGED_SEQUENCE_QUERY)) {
+          addFinding(
+              WARNING,
+              sequence.getFirst(),
+              "it is an unlogged sequence in database %s, which a restore resets, so that it repeats its values"
+                  .formatted(database),
+              "run ALTER SEQUENCE " + sequence.getFirst() + " SET LOGGED");
         }
       } catch (ServerException e) {
         addFinding(

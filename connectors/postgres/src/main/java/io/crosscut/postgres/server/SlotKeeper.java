@@ -32,13 +32,17 @@ public final class SlotKeeper implements Closeable {
       FROM (SELECT 1) server LEFT JOIN pg_replication_slots ON slot_name = ?\
       """;
 
-  /** A replica's slot cannot pass its replay position, and no slot can go back. */
+  /**
+   * A replica's slot cannot pass its replay position, and no slot can go back. A slot that stays is
+   * also passed to the function, which restarts its {@code idle_replication_slot_timeout}.
+   */
   private static final String ADVANCE_QUERY =
       """
-      SELECT pg_replication_slot_advance(slot_name, target) FROM pg_replication_slots,
-        LEAST(?::pg_lsn, CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
-                              ELSE pg_current_wal_flush_lsn() END) target
-      WHERE slot_name = ? AND restart_lsn < target\
+      SELECT pg_replication_slot_advance(slot_name, GREATEST(restart_lsn, LEAST(?::pg_lsn, end_lsn)))
+      FROM pg_replication_slots,
+        (SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn()
+                     ELSE pg_current_wal_flush_lsn() END) server (end_lsn)
+      WHERE slot_name = ? AND restart_lsn <= end_lsn AND NOT active\
       """;
 
   private final Supplier<PostgresConfig> config;

@@ -29,6 +29,9 @@ final class WalStream implements Closeable {
   private long endLsn;
   private long statusSentAtNanos;
 
+  /** The socket's buffer can have more WAL after the server has ended the stream. */
+  private boolean hasSentLateStatus;
+
   /** Takes over {@code connection}. It uses no slot, so any number of agents can stream at once. */
   WalStream(ReplicationConnection connection, Clock clock, long timeline, long startLsn)
       throws IOException {
@@ -46,6 +49,13 @@ final class WalStream implements Closeable {
     return requestedTimeline == timeline
         && lsn >= Math.max(startLsn, endLsn - RING_BYTES)
         && lsn <= endLsn + MAX_SKIPPED_BYTES;
+  }
+
+  /** Returns whether the server can have ended this stream, because nothing has read it. */
+  boolean hasExceededSenderTimeout() {
+    return hasSentLateStatus
+        || clock.getMonotonicNanos() - statusSentAtNanos
+            >= ServerConnections.SENDER_TIMEOUT.toNanos();
   }
 
   /** Requires {@link #canRead}, and that the server has flushed the range. */
@@ -110,8 +120,10 @@ final class WalStream implements Closeable {
   private void sendStatus() throws IOException {
     byte[] status = new byte[STATUS_BYTES];
     ByteBuffer.wrap(status).put((byte) 'r').putLong(endLsn);
+    long nowNanos = clock.getMonotonicNanos();
     connection.sendMessage(ReplicationConnection.COPY_DATA, status);
-    statusSentAtNanos = clock.getMonotonicNanos();
+    hasSentLateStatus = hasExceededSenderTimeout();
+    statusSentAtNanos = nowNanos;
   }
 
   @Override

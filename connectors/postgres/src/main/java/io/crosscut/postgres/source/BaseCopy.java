@@ -35,8 +35,15 @@ final class BaseCopy {
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private final CompletableFuture<Boolean> discarded = new CompletableFuture<>();
 
-  static BaseCopy startCopy(PostgresConfig config, Address primary, Clock clock, Disk disk) {
-    BaseCopy copy = new BaseCopy();
+  private final String label;
+
+  private BaseCopy(String label) {
+    this.label = label;
+  }
+
+  static BaseCopy startCopy(
+      PostgresConfig config, String label, Address primary, Clock clock, Disk disk) {
+    BaseCopy copy = new BaseCopy(label);
     Thread.ofPlatform()
         .name("postgres-base")
         .daemon()
@@ -98,6 +105,11 @@ final class BaseCopy {
   private Result copyServer(PostgresConfig config, Address primary, Clock clock, PartSpool spool)
       throws IOException {
     try (PrimarySession session = PrimarySession.openSession(config, primary, clock)) {
+      if (discarded.isDone()) {
+        throw new IOException(
+            "the copy is discarded, and must not end its successor's base backup");
+      }
+      BaseBackupReader.prepareCopy(config, session, label, spool);
       return copyServer(session, spool);
     }
   }
@@ -107,7 +119,8 @@ final class BaseCopy {
     long startLsn;
     try (ReplicationConnection connection = session.openReplicationConnection()) {
       var _ = discarded.thenRun(connection::close);
-      startLsn = BaseBackupReader.copyFiles(connection, BaseBackupReader.Checkpoint.SPREAD, spool);
+      startLsn =
+          BaseBackupReader.copyFiles(connection, label, BaseBackupReader.Checkpoint.SPREAD, spool);
     }
     List<BlobReference> parts = spool.finishParts();
     Base base =

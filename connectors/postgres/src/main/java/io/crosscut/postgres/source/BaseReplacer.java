@@ -72,13 +72,16 @@ final class BaseReplacer {
   }
 
   private final Supplier<PostgresConfig> config;
+  private final Supplier<String> backupLabel;
   private final Clock clock;
   private final Disk disk;
   private final Map<UUID, Long> missedAtNanosByBlob = new HashMap<>();
   private @Nullable Attempt attempt;
   private long retryAtNanos;
 
-  BaseReplacer(Supplier<PostgresConfig> config, Clock clock, Disk disk) {
+  BaseReplacer(
+      Supplier<PostgresConfig> config, Supplier<String> backupLabel, Clock clock, Disk disk) {
+    this.backupLabel = backupLabel;
     this.config = config;
     this.clock = clock;
     this.disk = disk;
@@ -93,7 +96,11 @@ final class BaseReplacer {
       attempt =
           new Attempt(
               BaseCopy.startCopy(
-                  config.get(), session.getSqlConnection().getAddress(), clock, disk),
+                  config.get(),
+                  backupLabel.get(),
+                  session.getSqlConnection().getAddress(),
+                  clock,
+                  disk),
               session.getLastProbe(),
               clock.getMonotonicNanos());
     }

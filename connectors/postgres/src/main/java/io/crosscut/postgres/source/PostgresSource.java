@@ -70,8 +70,8 @@ public final class PostgresSource
     this.config = config;
     history = new LiveHistory(config, clock);
     slots = new SlotKeeper(config, clusterId);
-    spool = new SnapshotSpool(config, disk);
-    bases = new BaseReplacer(config, clock, disk);
+    spool = new SnapshotSpool(config, slots::getSlotName, disk);
+    bases = new BaseReplacer(config, slots::getSlotName, clock, disk);
     this.disk = disk;
   }
 
@@ -241,6 +241,12 @@ public final class PostgresSource
   @Override
   public List<Finding> inspectServer() throws IOException {
     return SettingsInspector.inspectServers(config.get(), slots.getSlotName());
+  }
+
+  @Override
+  public List<Finding> inspectConnectedServer() throws IOException {
+    return queryPrimary(
+        primary -> SettingsInspector.inspectDurability(config.get(), slots.getSlotName(), primary));
   }
 
   @Override

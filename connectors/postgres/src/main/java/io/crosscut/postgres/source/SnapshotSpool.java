@@ -43,10 +43,12 @@ final class SnapshotSpool {
   private static final String ID_FILE_PREFIX = "snapshot-";
 
   private final Supplier<PostgresConfig> config;
+  private final Supplier<String> backupLabel;
   private final Disk disk;
   private final Set<Path> openDirectories = ConcurrentHashMap.newKeySet();
 
-  SnapshotSpool(Supplier<PostgresConfig> config, Disk disk) {
+  SnapshotSpool(Supplier<PostgresConfig> config, Supplier<String> backupLabel, Disk disk) {
+    this.backupLabel = backupLabel;
     this.config = config;
     this.disk = disk;
   }
@@ -86,15 +88,17 @@ final class SnapshotSpool {
     return snapshot;
   }
 
-  private static void copyServer(PrimarySession session, BackupDirectory directory)
-      throws IOException {
+  private void copyServer(PrimarySession session, BackupDirectory directory) throws IOException {
     directory.describeServer(BaseBackupReader.describeServer(session), session.getHistory());
     // The copy can take longer than wal_sender_timeout.
     session.closeStreams();
     FileChunker files = new FileChunker(directory);
+    BaseBackupReader.prepareCopy(config.get(), session, backupLabel.get(), files);
     long startLsn;
     try (ReplicationConnection connection = session.openReplicationConnection()) {
-      startLsn = BaseBackupReader.copyFiles(connection, BaseBackupReader.Checkpoint.FAST, files);
+      startLsn =
+          BaseBackupReader.copyFiles(
+              connection, backupLabel.get(), BaseBackupReader.Checkpoint.FAST, files);
     }
     files.finishFiles(session.getFormat().getSegmentStart(startLsn));
     // Only this session is certain to continue the history of the copied files.

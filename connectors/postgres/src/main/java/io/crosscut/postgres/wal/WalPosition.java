@@ -225,8 +225,9 @@ public record WalPosition(
           history.timeline() >= (runEnds.isEmpty() ? probe.timeline : runEnds.getFirst().timeline())
               && !mayBeOnAbandonedTimeline(history, dependency.position());
     } else if (ownEnd.isPresent()) {
-      // A reader can have seen the commit of a session that has set synchronous_commit itself.
-      isVerified = dependency.position() <= ownEnd.get().lsn() || history.followsCommit();
+      // Also the session's own synchronous commit can be beyond the end: an old disk looks like a
+      // crash, and a canceled wait for a replica like a success.
+      isVerified = dependency.position() <= ownEnd.get().lsn();
     } else {
       isVerified = isCurrentRun;
     }

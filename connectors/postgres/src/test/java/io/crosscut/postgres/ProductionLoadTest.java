@@ -1,0 +1,121 @@
+package io.crosscut.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crosscut.connector.external.ServerInspection.Finding;
+import io.crosscut.connector.source.Source;
+import io.crosscut.platform.Disk;
+import io.crosscut.platform.ForwardingDisk;
+import io.crosscut.platform.system.SystemClock;
+import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.postgres.source.PostgresSource;
+import io.crosscut.servers.postgres.PostgresCluster;
+import io.crosscut.servers.postgres.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a failing, frozen or killed agent costs the server. */
+@Timeout(600)
+class ProductionLoadTest {
+  private static final String SENDER_QUERY = "SELECT count(*) FROM pg_stat_replication";
+  private static final String BACKUP_QUERY =
+      "SELECT array_agg(pid) FROM pg_stat_progress_basebackup WHERE phase LIKE '%checkpoint%'";
+
+  @TempDir Path directory;
+  private PostgresCluster cluster;
+  private PostgresServer server;
+  private TestBackup backup;
+
+  @BeforeEach
+  void startServer() throws Exception {
+    cluster =
+        PostgresCluster.startServer(directory, "wal_sender_timeout = 0", "checkpoint_timeout = 1d");
+    server = cluster.getPrimary();
+    backup = new TestBackup(cluster, directory);
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    backup.close();
+    cluster.close();
+  }
+
+  @Test
+  void spoolThatIsTooSmallCausesNoCheckpoint() throws Exception {
+    String checkpointQuery = "SELECT checkpoint_lsn FROM pg_control_checkpoint()";
+    String checkpointLsn = server.queryValue(checkpointQuery);
+    Disk smallDisk =
+        new ForwardingDisk(new SystemDisk()) {
+          @Override
+          public long getFreeBytes(Path path) {
+            return 1 << 20;
+          }
+        };
+
+    try (Source source =
+        new PostgresConnector()
+            .createSource(
+                () -> backup.view, TestBackup.SOURCE_NAME, new SystemClock(), smallDisk)) {
+      assertThatThrownBy(source::openSnapshot)
+          .hasMessageContaining("choose a larger spool_directory");
+    }
+
+    assertThat(server.queryValue(checkpointQuery)).isEqualTo(checkpointLsn);
+  }
+
+  /** A shutdown waits for each WAL sender, and this server's own setting would never end one. */
+  @Test
+  void serverEndsTheStreamOfAFrozenAgentWhichThenContinues() throws Exception {
+    backup.seedSource();
+    backup.saveCut();
+
+    server.waitUntil(() -> server.queryValue(SENDER_QUERY).equals("0"));
+
+    server.executeSql("CREATE TABLE payment AS SELECT 1 AS id");
+    assertThat(backup.startCopy(backup.saveCut()).queryValue("TABLE payment")).isEqualTo("1");
+  }
+
+  @Test
+  void newBaseBackupEndsOneThatStillWaitsForItsCheckpoint() throws Exception {
+    server.pauseBackgroundProcess("checkpointer");
+    FutureTask<?> abandoned = startSnapshot(backup.source);
+    server.waitUntil(() -> !server.queryValue(BACKUP_QUERY).equals("null"));
+    String abandonedPids = server.queryValue(BACKUP_QUERY);
+
+    try (PostgresSource successor = backup.createSource()) {
+      FutureTask<?> next = startSnapshot(successor);
+      server.waitUntil(
+          () -> !server.queryValue(BACKUP_QUERY).matches("null|\\Q" + abandonedPids + "\\E"));
+
+      assertThat(server.queryValue(BACKUP_QUERY)).doesNotContain(",");
+      assertThatThrownBy(abandoned::get).hasCauseInstanceOf(IOException.class);
+      server.getProcess().kill();
+      assertThatThrownBy(next::get).hasCauseInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void settingThatAReloadMakesUnsafeIsAFindingOfTheConnectedServer() throws Exception {
+    assertThat(backup.source.inspectConnectedServer()).isEmpty();
+
+    server.changeSetting("max_slot_wal_keep_size", "-1");
+
+    server.waitUntil(() -> !backup.source.inspectConnectedServer().isEmpty());
+    assertThat(backup.source.inspectConnectedServer())
+        .map(Finding::subject)
+        .containsExactly("max_slot_wal_keep_size");
+  }
+
+  private static FutureTask<?> startSnapshot(Source source) {
+    FutureTask<?> snapshot = new FutureTask<>(source::openSnapshot);
+    new Thread(snapshot).start();
+    return snapshot;
+  }
+}
