@@ -11,6 +11,7 @@ import io.crosscut.admin.process.Signal;
 import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.local.HostCounts;
 import io.crosscut.platform.Address;
+import io.crosscut.platform.Role;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -61,6 +62,86 @@ class SourceRebuildTest extends OperatorTestBase {
     JsonNode drill = runCommand("drill", "--max-age=3m", "--scratch", directory).parseJson();
     assertThat(drill.required("acknowledged_losses").findValuesAsString("source"))
         .containsExactly("objects-0", "database-0");
+  }
+
+  @Test
+  void unusedEarlierRebuildIsNotTakenForTheNewestData() throws Exception {
+    startCluster();
+    writeAndSaveRow("first");
+    List<LocalNode> host = listNodesNamed(SOURCE, AGENT);
+    Path dataDirectory = listNodesNamed(SOURCE).getFirst().dataDirectory();
+    cluster.killNodes(host);
+    Path originalDisk = Files.move(dataDirectory, directory.resolve("original"));
+    rebuildDatabase("3m").requireSuccess();
+    Path unusedRebuild = Files.move(dataDirectory, directory.resolve("unused"));
+    Files.move(originalDisk, dataDirectory);
+    startStoppedNodes();
+    writeAndSaveRow("confirmed-later");
+    cluster.killNodes(host);
+    new SystemDisk().deleteRecursively(dataDirectory);
+    Files.move(unusedRebuild, dataDirectory);
+
+    Result refusal = rebuildDatabase("3m");
+
+    assertThat(refusal.exitCode()).isEqualTo(2);
+    assertThat(refusal.errorOutput()).contains("has an earlier rebuild");
+    new SystemDisk().deleteRecursively(dataDirectory);
+    rebuildDatabase("3m").requireSuccess();
+    assertThat(CrosscutProcess.runDump(directory, dataDirectory)).contains("confirmed-later");
+  }
+
+  @Test
+  void transferThatAStoppedDatabaseHasCommittedIsCompleted() throws Exception {
+    workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
+    cluster =
+        workspace.createCluster(
+            new ClusterPlan(
+                2,
+                Map.of(),
+                0,
+                new HostCounts(2, 0, 0),
+                null,
+                ClusterPlan.createDefault().link(),
+                100),
+            true);
+    startStoppedNodes();
+    // Shard 0 would abort the transfer after 3 s, and shard 1 cannot without it.
+    ManualTransaction transfer = new ManualTransaction(cluster.getConfig(), "transfer");
+    transfer.prepareShards(1, 0);
+    cluster.killNodes(listNodesNamed(SOURCE));
+    try (CatalogClient catalog = new CatalogClient(cluster.getConfig())) {
+      CrosscutProcess.awaitSavedCut(catalog, transfer.getEpoch());
+    }
+    cluster.killNodes(listNodesNamed(AGENT, "agent-database-1"));
+    transfer.resolveShard(1, /* isCommitted= */ true);
+    Path dataDirectory = listNodesNamed(SOURCE).getFirst().dataDirectory();
+    new SystemDisk().deleteRecursively(dataDirectory);
+    try (CatalogClient catalog = new CatalogClient(cluster.getConfig())) {
+      waitUntil(
+          "status shows both agents as lost",
+          () ->
+              catalog.getStatus().nodes().stream()
+                  .noneMatch(node -> node.role() == Role.AGENT && node.isWorking()));
+    }
+
+    Result refusal = rebuildDatabase("1s");
+
+    assertThat(refusal.exitCode()).isEqualTo(1);
+    assertThat(refusal.errorOutput()).contains("[database-1] may have committed");
+    cluster.startNodes(listNodesNamed("agent-database-1"));
+    rebuildDatabase("3m").requireSuccess();
+    assertThat(CrosscutProcess.runDump(directory, dataDirectory)).contains("transfer/0");
+  }
+
+  private Result rebuildDatabase(String timeout) {
+    return runCommand(
+        "restore",
+        "--source",
+        SOURCE,
+        "--timeout",
+        timeout,
+        "--output",
+        directory.resolve("rebuild"));
   }
 
   private void loseAndRebuildSource(String source, boolean hasNewAddress) throws Exception {

@@ -26,7 +26,10 @@ public interface RebuildSupport {
   /** The records that this connector's other sources have committed after the restored marker. */
   @FunctionalInterface
   interface LaterRecords {
-    /** Passes those of the sources with {@code service} to {@code sink}, on one thread. */
+    /**
+     * Passes those of the sources with {@code service} to {@code sink}, on one thread. Fails unless
+     * the backup has all that they had committed when the rebuilt source was lost.
+     */
     void scanRecords(String service, RecordSink sink) throws IOException;
   }
 

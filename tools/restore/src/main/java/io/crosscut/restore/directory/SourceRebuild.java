@@ -27,6 +27,7 @@ import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
+import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
@@ -47,6 +48,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +122,11 @@ public record SourceRebuild(
         throw new UsageException(
             "source '%s' is already rebuilt from cut %d; move its data directory elsewhere, and repeat this command"
                 .formatted(sourceName, epoch));
+      }
+      if (epoch < request.origin().restoredEpoch()) {
+        throw new UsageException(
+            "source '%s' has an earlier rebuild from epoch %d, but the backup has its data up to epoch %d; move its data directory elsewhere, and repeat this command"
+                .formatted(sourceName, epoch, request.origin().restoredEpoch()));
       }
       Instant endedAt = readEndTime(deltas.getReader(), history, epoch);
       String dataDirectory = support == null ? null : support.getDataDirectory(request).toString();
@@ -311,8 +320,50 @@ public record SourceRebuild(
     return restorer.getProgress().byteCount();
   }
 
-  private static void scanLaterRecords(DependentWrites dependents, String service, RecordSink sink)
+  /**
+   * Waits until the standbys have all that the other sources of {@code service} have committed so
+   * far. A diverged source has lost its later commits too.
+   */
+  private void awaitOtherSources(CatalogClient catalog, String service) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Set<String> otherNames =
+        catalog.getTopology().listCurrentSources().stream()
+            .filter(source -> source.definition().service().equals(service))
+            .map(SourceHistory::getName)
+            .filter(name -> !name.equals(sourceName))
+            .collect(Collectors.toSet());
+    OptionalLong openEpoch = OptionalLong.empty();
+    while (true) {
+      if (openEpoch.isEmpty()) {
+        openEpoch =
+            catalog.readWatermark().reports().stream()
+                .flatMap(report -> report.coordinators().values().stream())
+                .filter(report -> report.state().equals(ClusterStatus.NodeStatus.LEADER))
+                .mapToLong(CoordinatorReport::openEpoch)
+                .max();
+      }
+      long awaitedEpoch = openEpoch.orElse(Topology.MAX_EPOCH);
+      List<String> laggingNames =
+          catalog.getStatus().sources().stream()
+              .filter(source -> otherNames.contains(source.name()))
+              .filter(source -> !source.diverged() && source.replicatedEpoch() <= awaitedEpoch)
+              .map(SourceStatus::name)
+              .toList();
+      if (laggingNames.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "source '%s' has open transactions, which %s may have committed after the last data that the standbys have. Start those services, their agents and the coordinators, and repeat this command. Start a service whose disk is lost too with an empty directory"
+                .formatted(sourceName, laggingNames));
+      }
+      Futures.sleepFor(POLL_INTERVAL);
+    }
+  }
+
+  private void scanLaterRecords(DependentWrites dependents, String service, RecordSink sink)
       throws IOException {
+    awaitOtherSources(dependents.catalog(), service);
     for (StoredDeltas range :
         dependents.listLaterDeltas(dependents.restoredEpoch() + 1, Topology.MAX_EPOCH)) {
       if (range.source().definition().service().equals(service)) {
