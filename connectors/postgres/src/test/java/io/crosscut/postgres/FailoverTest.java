@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
+import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.platform.Clock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.postgres.source.PostgresSource;
 import io.crosscut.postgres.wal.WalPosition;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -318,6 +321,57 @@ class FailoverTest {
             return false;
           }
         });
+  }
+
+  @Test
+  void seedingDoesNotAcceptAnAsynchronousFailover() throws Exception {
+    startCluster(1, Replication.ASYNCHRONOUS);
+    PostgresServer replica = cluster.listReplicas().getFirst();
+    backup.saveCut();
+    awaitReplay(replica);
+    replica.disconnectFromPrimary();
+    primary.executeSql("INSERT INTO payment VALUES (1)");
+    primary.getProcess().kill();
+    cluster.promoteReplica();
+    backup.source.reconnect();
+
+    assertThatThrownBy(backup::seedWithoutLoss)
+        .isInstanceOf(SourceDivergedException.class)
+        .hasMessageContaining("not known to be synchronous");
+  }
+
+  @Test
+  void deposedPrimaryWithAnotherSynchronousReplicaGetsNoFurtherMarker() throws Exception {
+    startCluster(2, Replication.SYNCHRONOUS);
+    backup.close();
+    // While this clock stands still, the agent neither polls a server nor takes one for silent.
+    Clock clock =
+        new Clock() {
+          @Override
+          public long getMonotonicNanos() {
+            return 0;
+          }
+
+          @Override
+          public UUID getBootId() {
+            return new UUID(0, 0);
+          }
+
+          @Override
+          public long getWallMicros() {
+            return 0;
+          }
+        };
+    try (Source source =
+        new PostgresConnector()
+            .createSource(() -> backup.view, TestBackup.SOURCE_NAME, clock, new SystemDisk())) {
+      Marker previous = source.placeMarkers(1, 1, backup.lastMarker).getFirst();
+
+      cluster.listReplicas().getFirst().promote();
+
+      primary.executeSql("INSERT INTO payment VALUES (1)");
+      assertThatThrownBy(() -> source.placeMarkers(2, 2, previous)).isInstanceOf(IOException.class);
+    }
   }
 
   private void startCluster(int replicaCount, Replication replication, String... settings)

@@ -9,6 +9,7 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.system.SystemDisk;
@@ -164,6 +165,85 @@ class HistoryLossTest {
     backup.seedSource();
     assertThat(backup.source.extendMarker(backup.proposeMarker(), lost).unverifiable())
         .isEqualTo(lost);
+  }
+
+  @Test
+  void commitThatACrashLostBeforeASeedingIsMissing() throws Exception {
+    List<ExternalDependency> lost = List.of(loseCommitInACrash());
+    backup.source.reconnect();
+
+    backup.seedWithoutLoss();
+
+    assertThat(backup.source.extendMarker(backup.proposeMarker(), lost).missing()).isEqualTo(lost);
+  }
+
+  @Test
+  void discardedPositionOfAnUnseenRunNeitherFlagsNorHidesALaterRead() throws Exception {
+    backup.source.reconnect();
+    server.stop();
+    server.start();
+    DependencyContext context;
+    PositionDependency discarded;
+    try (TrackedClient reader = new TrackedClient(server)) {
+      context = reader.context;
+      server.pauseBackgroundProcess("walwriter");
+      discarded =
+          reader.executeSql(
+              "BEGIN", "SELECT pg_logical_emit_message(false, 'other', repeat('x', 1000000))");
+      server.getProcess().kill();
+    }
+    server.start();
+    Marker proposal = backup.proposeMarker();
+    server.executeSql("INSERT INTO payment VALUES (1)");
+    try (TrackedClient reader = new TrackedClient(server)) {
+      PositionDependency laterRead = reader.executeSql("SELECT * FROM payment");
+      assertThat(laterRead.position()).isLessThan(discarded.position());
+      context.addDependency(laterRead);
+    }
+
+    MarkerExtension extension =
+        backup.source.extendMarker(proposal, context.getToken().dependencies());
+
+    assertThat(extension.missing()).isEmpty();
+    assertThat(extension.unverifiable()).containsExactly(discarded);
+    assertThat(
+            backup
+                .startCopy(backup.saveCut(extension.marker()))
+                .queryValue("SELECT sum(id) FROM payment"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void positionOfAHistoryWhoseLossASeedingHasAcceptedIsNotMissingAgain() throws Exception {
+    backup.source.reconnect();
+    server.stop();
+    Path image = directory.resolve("image");
+    Commands.runCommand(
+        new ProcessBuilder("cp", "-a", server.getDataDirectory().toString(), image.toString()),
+        Duration.ofMinutes(5));
+    server.start();
+    PositionDependency lost;
+    try (TrackedClient reader = new TrackedClient(server)) {
+      PositionDependency read = reader.executeSql("SELECT * FROM payment");
+      // The WAL of the next base backup must not reach the position.
+      lost = new PositionDependency(read.streamId(), read.history(), read.position() + (1 << 30));
+    }
+    backup.saveCut();
+    backup.source.reconnect();
+    server.close();
+    new SystemDisk().deleteRecursively(server.getDataDirectory());
+    Files.move(image, server.getDataDirectory());
+    server.start();
+    assertThatThrownBy(backup::proposeMarker).isInstanceOf(SourceDivergedException.class);
+
+    backup.seedSource();
+    backup.replaceAgent();
+    backup.saveCut();
+    backup.seedWithoutLoss();
+
+    Marker proposal = backup.proposeMarker();
+    assertThat(backup.source.extendMarker(proposal, List.of(lost)))
+        .isEqualTo(new MarkerExtension(proposal, List.of(), List.of(lost)));
   }
 
   /** Returns after the restarted server has written past the lost commit's position. */

@@ -135,8 +135,17 @@ final class TestBackup implements Closeable {
   }
 
   Marker seedSource() throws IOException {
+    return storeSnapshot(source.openSnapshot());
+  }
+
+  /** Seeds as the agent does unless a break is recorded. */
+  Marker seedWithoutLoss() throws IOException {
+    return storeSnapshot(source.openSuccessorSnapshot(lastMarker));
+  }
+
+  private Marker storeSnapshot(SourceSnapshot snapshot) throws IOException {
     records.clear();
-    try (SourceSnapshot snapshot = source.openSnapshot()) {
+    try (snapshot) {
       records.addAll(readSnapshot(snapshot));
       lastMarker = snapshot.getMarker(lastMarker == null ? 0 : lastMarker.epoch() + 1);
     }

@@ -60,6 +60,12 @@ public final class PrimaryFinder implements Closeable {
     /** The newest search that had started before the query of the answer. */
     long answeredSearch = -1;
 
+    /** The newest confirmation that was requested before the query of the answer. */
+    long answeredConfirmation;
+
+    /** That for the query in progress. */
+    long askedConfirmation;
+
     /** When the first query after the server's last reply was or is due. */
     long askedAtNanos = clock.getMonotonicNanos();
 
@@ -69,6 +75,10 @@ public final class PrimaryFinder implements Closeable {
 
     boolean hasAnswered() {
       return answeredSearch == searchCount;
+    }
+
+    boolean owesConfirmation() {
+      return timeline == REPLICA && answeredConfirmation != confirmationCount;
     }
 
     String describeAnswer() {
@@ -112,6 +122,7 @@ public final class PrimaryFinder implements Closeable {
         throws InterruptedException {
       synchronized (PrimaryFinder.this) {
         answeredSearch = search;
+        answeredConfirmation = askedConfirmation;
         timeline = answer;
         failure = message;
         PrimaryFinder.this.notifyAll();
@@ -121,9 +132,10 @@ public final class PrimaryFinder implements Closeable {
         if (answer != FAILED) {
           askedAtNanos = dueNanos;
         }
-        while (hasAnswered() && clock.getMonotonicNanos() - dueNanos < 0) {
+        while (hasAnswered() && !owesConfirmation() && clock.getMonotonicNanos() - dueNanos < 0) {
           NANOSECONDS.timedWait(PrimaryFinder.this, dueNanos - clock.getMonotonicNanos());
         }
+        askedConfirmation = confirmationCount;
         if (Thread.interrupted()) {
           throw new InterruptedException();
         }
@@ -136,6 +148,7 @@ public final class PrimaryFinder implements Closeable {
   private final LongConsumer timelineListener;
   private final Map<Address, Watcher> watchers = new LinkedHashMap<>();
   private long searchCount;
+  private long confirmationCount;
 
   /**
    * Contacts no server before the first search.
@@ -160,12 +173,7 @@ public final class PrimaryFinder implements Closeable {
     notifyAll();
     long startNanos = clock.getMonotonicNanos();
     while (!canEndSearch(expectedTimeline, startNanos)) {
-      try {
-        NANOSECONDS.timedWait(this, POLL_INTERVAL_NANOS);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while searching for the PostgreSQL primary");
-      }
+      awaitAnswer();
     }
     Watcher primary =
         findNewestPrimary()
@@ -182,6 +190,27 @@ public final class PrimaryFinder implements Closeable {
             .allMatch(watcher -> watcher.hasAnswered() && watcher.timeline != FAILED));
   }
 
+  /** Asks each replica whether it still is one, without waiting for the answers. */
+  public synchronized void requestConfirmation() {
+    confirmationCount++;
+    notifyAll();
+  }
+
+  /**
+   * Returns the newest timeline of any server, once each replica has answered the last {@link
+   * #requestConfirmation} or is silent.
+   */
+  public synchronized long awaitNewestTimeline() throws IOException {
+    while (watchers.values().stream()
+        .anyMatch(
+            watcher ->
+                watcher.owesConfirmation()
+                    && clock.getMonotonicNanos() - watcher.askedAtNanos <= SILENCE_NANOS)) {
+      awaitAnswer();
+    }
+    return findNewestPrimary().map(primary -> primary.timeline).orElse(REPLICA);
+  }
+
   /** Returns the last run in which each server has answered as a replica. */
   public synchronized List<Long> listReplicaRunIds() {
     return watchers.values().stream()
@@ -195,6 +224,15 @@ public final class PrimaryFinder implements Closeable {
   public synchronized void close() {
     watchers.values().forEach(watcher -> watcher.thread.interrupt());
     watchers.clear();
+  }
+
+  private void awaitAnswer() throws InterruptedIOException {
+    try {
+      NANOSECONDS.timedWait(this, POLL_INTERVAL_NANOS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while searching for the PostgreSQL primary");
+    }
   }
 
   private synchronized long getSearchCount() {

@@ -1,5 +1,6 @@
 package io.crosscut.postgres.source;
 
+import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.platform.Clock;
@@ -85,7 +86,16 @@ final class LiveHistory implements WalInput {
       verifyContinuation(previous);
       newEnds = runEnds.findRunEnds(getSession(), previous.probe());
     }
-    Probe probe = getSession().commitProbe();
+    PrimarySession current = getSession();
+    finder.requestConfirmation();
+    Probe probe = current.commitProbe();
+    // A deposed primary still commits if it has another synchronous replica, or needs none.
+    long newestTimeline = finder.awaitNewestTimeline();
+    if (newestTimeline > probe.timeline()) {
+      throw new IOException(
+          "%s is on timeline %d, but another server has been promoted to timeline %d"
+              .formatted(describeServer(), probe.timeline(), newestTimeline));
+    }
     // The nonce proves that the WAL stream comes from the server that has committed (rule 17).
     if (!getSession().hasNonce(probe)) {
       throw new IOException("the streamed WAL lacks the message that the agent has just committed");
@@ -96,6 +106,19 @@ final class LiveHistory implements WalInput {
       end = end.addRunEnd(newEnd);
     }
     return end.addReplicaRuns(finder.listReplicaRunIds());
+  }
+
+  /**
+   * Returns the end position for a seeding that continues {@code previous}, with the ends of the
+   * runs since then. Throws {@link SourceDivergedException} if a proposal would.
+   */
+  WalPosition readSuccessorPosition(WalPosition previous) throws IOException {
+    try {
+      return readEndPosition(previous);
+    } catch (SourceTrimmedException | SourceDamagedException _) {
+      WalPosition end = readEndPosition(null);
+      return end.probe().isInRunOf(previous.probe()) ? previous.withProbe(end.probe()) : end;
+    }
   }
 
   /**

@@ -30,11 +30,14 @@ final class MarkerExtender {
     WalPosition start = WalPosition.decodeMarker(proposed);
     List<PositionDependency> positions = new ArrayList<>();
     List<ExternalDependency> missing = new ArrayList<>();
+    List<ExternalDependency> unverifiable = new ArrayList<>();
     for (ExternalDependency dependency : required) {
-      if (dependency instanceof PositionDependency position) {
-        positions.add(position);
-      } else {
+      if (!(dependency instanceof PositionDependency position)) {
         missing.add(dependency);
+      } else if (start.isAbandoned(position)) {
+        unverifiable.add(position);
+      } else {
+        positions.add(position);
       }
     }
     long timeline = history.getSession().getHistory().timeline();
@@ -49,7 +52,6 @@ final class MarkerExtender {
     }
 
     long targetLsn = start.lsn();
-    List<ExternalDependency> unverifiable = new ArrayList<>();
     for (PositionDependency position : positions) {
       long lsn = end.clampPosition(position);
       boolean isInWal =
@@ -58,7 +60,11 @@ final class MarkerExtender {
         targetLsn = Math.max(targetLsn, lsn);
       }
       Presence presence = end.findPresence(position);
-      if (!isInWal || presence == Presence.LOST) {
+      if (!isInWal && end.mayBeOfUnseenRun(position)) {
+        // That run has ended before the present one's first probe.
+        targetLsn = end.probe().isInRunOf(start.probe()) ? targetLsn : end.lsn();
+        unverifiable.add(position);
+      } else if (!isInWal || presence == Presence.LOST) {
         missing.add(position);
       } else if (presence == Presence.UNVERIFIABLE) {
         unverifiable.add(position);

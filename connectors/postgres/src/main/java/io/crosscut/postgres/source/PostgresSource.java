@@ -65,6 +65,9 @@ public final class PostgresSource
   private long lastProposedEpoch;
   private @Nullable WalPosition lastProposal;
 
+  /** After a divergence, it names the runs whose loss the next seeding accepts. */
+  private @Nullable WalPosition lastComparedPosition;
+
   /** Contacts no server. */
   public PostgresSource(Supplier<PostgresConfig> config, UUID clusterId, Clock clock, Disk disk) {
     this.config = config;
@@ -108,11 +111,23 @@ public final class PostgresSource
 
   @Override
   public SourceSnapshot openSnapshot() throws IOException {
+    WalPosition start = history.readEndPosition(null);
+    return takeSnapshot(
+        lastComparedPosition == null ? start : start.abandonRuns(lastComparedPosition));
+  }
+
+  @Override
+  public SourceSnapshot openSuccessorSnapshot(Marker previous) throws IOException {
+    return takeSnapshot(history.readSuccessorPosition(decodeComparedMarker(previous)));
+  }
+
+  /** {@code start} is from the present session. */
+  private SourceSnapshot takeSnapshot(WalPosition start) throws IOException {
     slots.retainNewWal(history.getSession().getSqlConnection());
     tokens.reset();
     bases.discardAttempt();
     BaseCopy.deleteCopies(config.get(), disk);
-    return spool.takeSnapshot(history.getSession());
+    return spool.takeSnapshot(history.getSession(), start);
   }
 
   @Override
@@ -126,7 +141,7 @@ public final class PostgresSource
     if (firstEpoch > lastEpoch) {
       return List.of();
     }
-    WalPosition start = previous == null ? null : WalPosition.decodeMarker(previous);
+    WalPosition start = previous == null ? null : decodeComparedMarker(previous);
     WalPosition end = history.readEndPosition(start);
     if (start != null) {
       end = end.withBases(bases.proposeState(start, history.getSession()));
@@ -156,7 +171,7 @@ public final class PostgresSource
 
   @Override
   public void verifyMarker(Marker marker) throws IOException {
-    history.verifyProbe(WalPosition.decodeMarker(marker).probe());
+    history.verifyProbe(decodeComparedMarker(marker).probe());
   }
 
   @Override
@@ -254,6 +269,11 @@ public final class PostgresSource
     bases.discardAttempt();
     history.close();
     slots.close();
+  }
+
+  private WalPosition decodeComparedMarker(Marker marker) {
+    lastComparedPosition = WalPosition.decodeMarker(marker);
+    return lastComparedPosition;
   }
 
   /** The agent does not reconnect after a failed inspection. */

@@ -53,14 +53,14 @@ final class SnapshotSpool {
     this.disk = disk;
   }
 
-  /** The caller has made the server retain its WAL. */
-  SourceSnapshot takeSnapshot(PrimarySession session) throws IOException {
+  /** The caller has made the server retain its WAL. The snapshot has the runs of {@code start}. */
+  SourceSnapshot takeSnapshot(PrimarySession session, WalPosition start) throws IOException {
     deleteUnusedSnapshots();
     PrivateFiles.createDirectories(config.get().spoolDirectory());
     Path root = config.get().spoolDirectory().resolve(getDirectoryPrefix() + UUID.randomUUID());
     Closeable lock = SpoolLocks.createLockedDirectory(disk, root);
     try (BackupDirectory directory = new BackupDirectory(disk, root)) {
-      copyServer(session, directory);
+      copyServer(session, start, directory);
       directory.syncState();
       return new Snapshot(root, directory, lock);
     } catch (IOException | RuntimeException e) {
@@ -88,7 +88,8 @@ final class SnapshotSpool {
     return snapshot;
   }
 
-  private void copyServer(PrimarySession session, BackupDirectory directory) throws IOException {
+  private void copyServer(PrimarySession session, WalPosition start, BackupDirectory directory)
+      throws IOException {
     directory.describeServer(BaseBackupReader.describeServer(session), session.getHistory());
     // The copy can take longer than wal_sender_timeout.
     session.closeStreams();
@@ -102,7 +103,7 @@ final class SnapshotSpool {
     }
     files.finishFiles(session.getFormat().getSegmentStart(startLsn));
     // Only this session is certain to continue the history of the copied files.
-    WalPosition end = session.commitProbe().getEndPosition();
+    WalPosition end = start.withProbe(session.commitProbe());
     // Recovery validates the header of the first segment, so the copy starts there.
     WalCopier copier =
         new WalCopier(

@@ -27,9 +27,15 @@ import java.util.Set;
  * @param probe at or after {@code lsn}; a server that has it also has the same WAL before it
  * @param runEnds the newest ends of runs between the base backup and {@code probe}, oldest first
  * @param replicaRunIds the present and the newest earlier runs of the replicas, oldest first
+ * @param abandonedRunIds the newest runs from before a loss that a seeding has accepted
  */
 public record WalPosition(
-    long lsn, Probe probe, List<RunEnd> runEnds, List<Long> replicaRunIds, BaseState bases) {
+    long lsn,
+    Probe probe,
+    List<RunEnd> runEnds,
+    List<Long> replicaRunIds,
+    List<Long> abandonedRunIds,
+    BaseState bases) {
   private static final int FORMAT_VERSION = 2;
 
   /** Its positions have no runs and no base state. */
@@ -70,7 +76,7 @@ public record WalPosition(
     }
 
     public WalPosition getEndPosition() {
-      return new WalPosition(endLsn, this, List.of(), List.of(), BaseState.UNKNOWN);
+      return new WalPosition(endLsn, this, List.of(), List.of(), List.of(), BaseState.UNKNOWN);
     }
   }
 
@@ -100,15 +106,24 @@ public record WalPosition(
                 input.readByte() != 0,
                 input.readByte() != 0));
       }
-      List<Long> replicaRunIds = new ArrayList<>();
-      for (int count = input.readVarInt(); count > 0; count--) {
-        replicaRunIds.add(input.readVarLong());
-      }
       return new WalPosition(
-          lsn, probe, List.copyOf(runEnds), List.copyOf(replicaRunIds), BaseState.readFrom(input));
+          lsn,
+          probe,
+          List.copyOf(runEnds),
+          readRunIds(input),
+          readRunIds(input),
+          BaseState.readFrom(input));
     } catch (CorruptDataException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static List<Long> readRunIds(ByteReader input) throws CorruptDataException {
+    List<Long> runIds = new ArrayList<>();
+    for (int count = input.readVarInt(); count > 0; count--) {
+      runIds.add(input.readVarLong());
+    }
+    return List.copyOf(runIds);
   }
 
   private static Probe readProbe(ByteReader input, long lsn, int version)
@@ -143,8 +158,10 @@ public record WalPosition(
           .writeByte(end.isReplicaAhead() ? 1 : 0)
           .writeByte(end.hasAsynchronousSetting() ? 1 : 0);
     }
-    output.writeVarLong(replicaRunIds.size());
-    replicaRunIds.forEach(output::writeVarLong);
+    for (List<Long> runIds : List.of(replicaRunIds, abandonedRunIds)) {
+      output.writeVarLong(runIds.size());
+      runIds.forEach(output::writeVarLong);
+    }
     bases.writeTo(output);
     return new Position(Arrays.copyOf(output.getArray(), output.getSize()));
   }
@@ -160,7 +177,7 @@ public record WalPosition(
     if (ends.size() > MAX_RUN_END_COUNT) {
       ends.removeFirst();
     }
-    return new WalPosition(lsn, probe, List.copyOf(ends), replicaRunIds, bases);
+    return new WalPosition(lsn, probe, List.copyOf(ends), replicaRunIds, abandonedRunIds, bases);
   }
 
   /** Returns a copy that also has the present runs of the replicas, and forgets the oldest ones. */
@@ -170,12 +187,51 @@ public record WalPosition(
     while (runIds.size() > presentRunIds.size() + MAX_EARLIER_REPLICA_RUN_COUNT) {
       runIds.removeFirst();
     }
-    return new WalPosition(lsn, probe, runEnds, List.copyOf(runIds), bases);
+    return new WalPosition(lsn, probe, runEnds, List.copyOf(runIds), abandonedRunIds, bases);
+  }
+
+  /**
+   * Returns a copy that has the primary's runs of {@code lost} as abandoned. The backup has already
+   * reported their loss, so a dependency on one is only unverifiable.
+   */
+  public WalPosition abandonRuns(WalPosition lost) {
+    SequencedSet<Long> runIds = new LinkedHashSet<>(lost.abandonedRunIds);
+    lost.runEnds.forEach(end -> runIds.add(end.runId()));
+    runIds.add(lost.probe.runId);
+    runIds.remove(0L);
+    runIds.remove(probe.runId);
+    while (runIds.size() > 2 * MAX_RUN_END_COUNT) {
+      runIds.removeFirst();
+    }
+    return new WalPosition(lsn, probe, runEnds, replicaRunIds, List.copyOf(runIds), bases);
+  }
+
+  public boolean isAbandoned(PositionDependency dependency) {
+    return abandonedRunIds.contains(WalHistory.decodeHistory(dependency.history()).runId());
+  }
+
+  /**
+   * Returns whether a crash or failover that has lost no acknowledged commit can have discarded
+   * {@code dependency}, which is of a run that started and ended between two markers.
+   */
+  public boolean mayBeOfUnseenRun(PositionDependency dependency) {
+    WalHistory history = WalHistory.decodeHistory(dependency.history());
+    List<RunEnd> ends =
+        runEnds.stream()
+            .filter(
+                end -> end.timeline() >= history.timeline() && end.lsn() < dependency.position())
+            .toList();
+    return !history.isReplica()
+        && history.runId() != probe.runId
+        && findRunEnd(dependency).isEmpty()
+        && ends.stream().anyMatch(end -> end.timeline() == history.timeline())
+        && ends.stream().noneMatch(end -> end.losesCommits(history));
   }
 
   /** Returns a copy at the end of {@code newProbe}. */
   public WalPosition withProbe(Probe newProbe) {
-    return new WalPosition(newProbe.endLsn, newProbe, runEnds, replicaRunIds, bases);
+    return new WalPosition(
+        newProbe.endLsn, newProbe, runEnds, replicaRunIds, abandonedRunIds, bases);
   }
 
   /**
@@ -185,6 +241,7 @@ public record WalPosition(
     long streamId = PostgresTokens.computeStreamId(probe.systemIdentifier);
     List<Long> runIds = new ArrayList<>(List.of(0L, probe.runId));
     runIds.addAll(replicaRunIds);
+    runIds.addAll(abandonedRunIds);
     runEnds.forEach(end -> runIds.add(end.runId()));
     Set<Long> ids = new HashSet<>(Set.of(streamId));
     runIds.forEach(runId -> ids.add(StreamIds.computeRunStreamId(streamId, runId)));
@@ -192,15 +249,18 @@ public record WalPosition(
   }
 
   public WalPosition withLsn(long newLsn) {
-    return new WalPosition(newLsn, probe, runEnds, replicaRunIds, bases);
+    return new WalPosition(newLsn, probe, runEnds, replicaRunIds, abandonedRunIds, bases);
   }
 
   public WalPosition withBases(BaseState newBases) {
-    return new WalPosition(lsn, probe, runEnds, replicaRunIds, newBases);
+    return new WalPosition(lsn, probe, runEnds, replicaRunIds, abandonedRunIds, newBases);
   }
 
   /** Returns whether a cut that ends here has all commits that {@code dependency} stands for. */
   public Presence findPresence(PositionDependency dependency) {
+    if (isAbandoned(dependency)) {
+      return Presence.UNVERIFIABLE;
+    }
     WalHistory history = WalHistory.decodeHistory(dependency.history());
     Optional<RunEnd> ownEnd = findRunEnd(dependency);
     boolean isCurrentRun = history.timeline() == probe.timeline && history.runId() == probe.runId;
