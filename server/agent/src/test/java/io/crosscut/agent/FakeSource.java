@@ -12,6 +12,7 @@ import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.Sealing;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceSnapshot;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -33,6 +34,9 @@ public final class FakeSource
 
   /** The records that a cursor finds before its next marker. */
   final Queue<byte[]> unreadRecords = new ArrayDeque<>();
+
+  /** The end of the log for {@link #readTail} and {@link #verifyMarker}. */
+  public LogPosition tail = LogPosition.START;
 
   public long highestEpoch;
   int admittedCount;
@@ -192,7 +196,7 @@ public final class FakeSource
       tailFailure = null;
       throw failure;
     }
-    return createMarker(0);
+    return tail.toMarker(0, 1);
   }
 
   @Override
@@ -201,7 +205,11 @@ public final class FakeSource
   }
 
   @Override
-  public void verifyMarker(Marker marker) {}
+  public void verifyMarker(Marker marker) throws IOException {
+    if (LogPosition.fromMarker(marker).offset() > tail.offset()) {
+      throw new SourceDivergedException("the log is shorter");
+    }
+  }
 
   @Override
   public boolean isSealedAt(Marker marker) {

@@ -73,7 +73,7 @@ final class CopyPolicy {
   /** Makes the writer {@code self} the one that a later takeover replaces. */
   void recordWriterClaim(Candidate self) {
     if (self.tail() != null) {
-      takeover.consumeConfirmation(LastWriter.fromCandidate(self));
+      takeover.consumeConfirmation(LastWriter.fromCandidate(self, null));
     }
   }
 

@@ -10,6 +10,7 @@ import io.crosscut.protocol.message.ShippingProtocol.RefusedCopy;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
 import io.crosscut.protocol.message.WriterProtocol.CompetingClaim;
 import io.crosscut.protocol.message.WriterProtocol.UnreportedBreak;
+import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.LostProofs;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange;
@@ -131,13 +132,18 @@ final class LossFindings {
     return source
         .findCurrentBreak()
         .filter(_ -> source.state() == SourceHistory.State.DIVERGED)
-        .filter(loss -> !loss.lostProofs().isEmpty())
+        .filter(loss -> !listLostTails(loss).isEmpty())
         .filter(
             loss ->
-                loss.lostProofs().stream()
+                listLostTails(loss).stream()
                     .map(LossFindings::toPosition)
                     .allMatch(verifiedTails::contains))
         .map(loss -> new WithdrawBreak(loss.source(), loss.generation(), loss.detail()));
+  }
+
+  /** Omits the {@link LostRuns}, which a log with the tails has too. */
+  private static List<Proof> listLostTails(HistoryBreak loss) {
+    return loss.lostProofs().stream().filter(proof -> proof.epoch() > 0).toList();
   }
 
   private static LogPosition toPosition(Proof proof) {

@@ -49,6 +49,7 @@ public final class WriterElection implements Election {
   private final WriterVoting voting;
   private final VoteWithdrawal withdrawal;
   private final LossFindings findings;
+  private final LostRuns lostRuns;
   private final @Nullable Marker startMarker;
   private @Nullable SourceHistory history;
   private @Nullable SourceInspection inspection;
@@ -73,6 +74,7 @@ public final class WriterElection implements Election {
     voting = new WriterVoting(context.platform().clock(), process, witnesses);
     withdrawal = new VoteWithdrawal(context.platform().clock());
     findings = new LossFindings(context, process, witnesses);
+    lostRuns = new LostRuns(context);
     MarkerEntry lastEntry = context.journal().getLastEntry();
     startMarker = lastEntry == null ? null : lastEntry.marker();
     context.platform().loop().scheduleRepeatedly(CLAIM_INTERVAL_NANOS, this::renewClaims);
@@ -145,9 +147,13 @@ public final class WriterElection implements Election {
 
   @Override
   public List<TopologyChange> listChanges() {
-    return history == null || inspection == null
-        ? List.of()
-        : findings.listChanges(history, inspection, voting.getState());
+    if (history == null || inspection == null) {
+      return List.of();
+    }
+    return Stream.concat(
+            lostRuns.findReport(history).filter(_ -> isElected()).stream(),
+            findings.listChanges(history, inspection, voting.getState()).stream())
+        .toList();
   }
 
   /**
@@ -248,9 +254,13 @@ public final class WriterElection implements Election {
     context
         .access()
         .submitDespiteDivergence(
-            () ->
-                SourceInspection.inspectSource(
-                    context, source, markers, votes.values(), competitors),
+            () -> {
+              SourceInspection result =
+                  SourceInspection.inspectSource(
+                      context, source, markers, votes.values(), competitors);
+              lostRuns.updateRuns(source, votes.values(), isVerified ? result.tail() : null);
+              return result;
+            },
             result -> {
               inspecting = false;
               inspection = result;

@@ -11,8 +11,10 @@ import io.crosscut.agent.generation.GenerationState.NeedsSnapshot;
 import io.crosscut.agent.generation.GenerationState.OpeningSnapshot;
 import io.crosscut.agent.generation.GenerationState.Preparing;
 import io.crosscut.agent.generation.GenerationState.Refused;
+import io.crosscut.connector.source.LogPosition;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MarkerProgressStore.MarkerProgress;
+import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
@@ -20,6 +22,7 @@ import io.crosscut.protocol.message.ShippingProtocol.BaseState;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.topology.Generation.Cause;
 import io.crosscut.protocol.topology.HistoryBreak;
+import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.TopologyChange.DefineSources;
 import io.crosscut.protocol.topology.TopologyChange.FlagCuts;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
@@ -197,6 +200,32 @@ class GenerationControllerTest {
 
     cluster.commitChange(new RequestReseed(SOURCE, 1, true));
     var _ = getRequest(Cause.OPERATOR_REQUEST);
+  }
+
+  @Test
+  void addsItsOwnLostRunsToTheBreakOfARunningAgent() {
+    long firstRun = 1L << Integer.SIZE;
+    long secondRun = 2L << Integer.SIZE;
+    startAgent();
+    for (LogPosition tail :
+        List.of(new LogPosition(50, firstRun), new LogPosition(90, secondRun))) {
+      source.tail = tail;
+      cluster.runFor(SETTLING_TIME);
+    }
+
+    source.tail = new LogPosition(10, firstRun);
+    source.placementFailure = new SourceDivergedException("the log is shorter");
+    cluster.openEpochs(4);
+    cluster.commitChange(cluster.changes.getFirst());
+    List.copyOf(cluster.changes).forEach(cluster::commitChange);
+
+    assertThat(cluster.changes).isEmpty();
+    SourceHistory history = cluster.getHistory();
+    // The first run can have written position 60 after its last tail was read.
+    assertThat(List.of(new Proof(50, firstRun), new Proof(60, firstRun), new Proof(90, secondRun)))
+        .allMatch(proof -> history.listsDependency(proof, 100) && !history.needsAlert(proof));
+    assertThat(List.of(new Proof(91, secondRun), new Proof(20, 3L << Integer.SIZE)))
+        .noneMatch(proof -> history.listsDependency(proof, 100));
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.ShippingProtocol.NewestMarker;
 import io.crosscut.protocol.topology.LossAlert;
 import io.crosscut.protocol.topology.UnclosedCuts;
+import io.crosscut.protocol.writer.RunEnd;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -132,23 +133,39 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    */
   record ComparedTail(long competitorId, List<Position> positions) {}
 
-  /** What a witness stores of a writer's last claim. {@link Candidate} describes the components. */
+  /**
+   * What a witness stores of a writer's last claim. {@link Candidate} describes the components.
+   *
+   * @param runEnds from the tails of this and the earlier writers; empty for an external source
+   */
   record LastWriter(
       String location,
       SequenceId sequence,
       Marker tail,
       long savedEpoch,
       @Nullable JournalEnd journalEnd,
-      @Nullable WriterHost host) {
-    /** The {@code tail} of {@code candidate} must not be null. */
-    public static LastWriter fromCandidate(Candidate candidate) {
+      @Nullable WriterHost host,
+      List<RunEnd> runEnds) {
+    /**
+     * The {@code tail} of {@code candidate} must not be null.
+     *
+     * @param previous the last writer of the same source
+     */
+    public static LastWriter fromCandidate(Candidate candidate, @Nullable LastWriter previous) {
+      Marker tail = requireNonNull(candidate.tail());
       return new LastWriter(
           candidate.location(),
           candidate.sequence(),
-          requireNonNull(candidate.tail()),
+          tail,
           candidate.savedEpoch(),
           candidate.journalEnd(),
-          candidate.host());
+          candidate.host(),
+          candidate.term() != null
+              ? List.of()
+              : RunEnd.addTail(
+                  previous == null ? List.of() : previous.runEnds,
+                  tail,
+                  previous != null && previous.sequence.equals(candidate.sequence())));
     }
 
     public boolean hasSameLog(LastWriter other) {

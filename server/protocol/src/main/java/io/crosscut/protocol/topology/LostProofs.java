@@ -50,6 +50,17 @@ public final class LostProofs {
     return List.copyOf(merged.subList(Math.max(0, merged.size() - MAX_PROOF_COUNT), merged.size()));
   }
 
+  /**
+   * Returns the newest of {@code added} that {@code listed} lacks and has space for. Adding them
+   * evicts and replaces no proof.
+   */
+  public static List<Proof> selectUnlisted(List<Proof> listed, List<Proof> added) {
+    return added.reversed().stream()
+        .filter(proof -> !containsWrites(listed, proof))
+        .limit(Math.max(0, MAX_PROOF_COUNT - listed.size()))
+        .toList();
+  }
+
   /** Returns whether {@code listed} has {@code proof}, or a later proof of the same run. */
   public static boolean containsWrites(List<Proof> listed, Proof proof) {
     return listed.stream().anyMatch(known -> includesWrites(known, proof));

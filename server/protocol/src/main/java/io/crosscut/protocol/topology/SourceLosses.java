@@ -9,6 +9,7 @@ import io.crosscut.protocol.topology.TopologyChange.ReportUnclosedCuts;
 import io.crosscut.protocol.topology.TopologyChange.WithdrawBreak;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Applies the changes to a source's breaks and alerts (rule 21). Each method returns an equal
@@ -18,8 +19,13 @@ final class SourceLosses {
   private SourceLosses() {}
 
   static SourceHistory reportDivergence(SourceHistory source, ReportBreak report, long epoch) {
-    if (source.isCurrentGenerationBroken()
-        || report.assignmentEpoch() != source.placement().getAssignmentEpoch()) {
+    HistoryBreak current = source.findCurrentBreak().orElse(null);
+    if (current != null) {
+      return current.detail().equals(report.detail())
+          ? addLostRuns(source, current, report.lostTails())
+          : source;
+    }
+    if (report.assignmentEpoch() != source.placement().getAssignmentEpoch()) {
       return source;
     }
     List<Proof> lostTails = LostProofs.mergeProofs(List.of(), report.lostTails());
@@ -44,6 +50,48 @@ final class SourceLosses {
     return source.replaceLosses(breaks, alerts, State.DIVERGED);
   }
 
+  /** Makes the acknowledgement of {@code current} waive the writes of {@code proofs} too. */
+  private static SourceHistory addLostRuns(
+      SourceHistory source, HistoryBreak current, List<Proof> proofs) {
+    List<Proof> added = LostProofs.selectUnlisted(current.lostProofs(), proofs);
+    if (added.isEmpty()) {
+      return source;
+    }
+    List<HistoryBreak> breaks = new ArrayList<>(source.breaks());
+    breaks.set(
+        breaks.indexOf(current),
+        new HistoryBreak(
+            current.source(),
+            current.generation(),
+            current.lastClosedEpoch(),
+            current.detail(),
+            current.copyReportEpoch(),
+            prependRuns(current.lostProofs(), added)));
+    List<LossAlert> alerts = new ArrayList<>(source.alerts());
+    alerts.replaceAll(
+        alert ->
+            isAlertOf(alert, current)
+                ? new LossAlert(
+                    alert.timeline(),
+                    alert.source(),
+                    alert.lastIntactEpoch(),
+                    alert.reportEpoch(),
+                    alert.detail(),
+                    prependRuns(alert.lostProofs(), added))
+                : alert);
+    return source.replaceLosses(breaks, alerts, source.state());
+  }
+
+  /** The runs come first, so that a later merge evicts them before a tail. */
+  private static List<Proof> prependRuns(List<Proof> listed, List<Proof> runs) {
+    return Stream.concat(runs.reversed().stream(), listed.stream()).toList();
+  }
+
+  private static boolean isAlertOf(LossAlert alert, HistoryBreak divergence) {
+    return alert.reportEpoch() >= divergence.generation()
+        && alert.detail().equals(divergence.detail());
+  }
+
   static SourceHistory withdrawDivergence(SourceHistory source, WithdrawBreak withdrawal) {
     HistoryBreak current = source.findCurrentBreak().orElse(null);
     if (current == null
@@ -53,12 +101,7 @@ final class SourceLosses {
     }
     return source.replaceLosses(
         source.breaks().stream().filter(known -> !known.equals(current)).toList(),
-        source.alerts().stream()
-            .filter(
-                alert ->
-                    alert.reportEpoch() < current.generation()
-                        || !alert.detail().equals(current.detail()))
-            .toList(),
+        source.alerts().stream().filter(alert -> !isAlertOf(alert, current)).toList(),
         State.ACTIVE);
   }
 

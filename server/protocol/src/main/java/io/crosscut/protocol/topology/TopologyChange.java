@@ -66,7 +66,7 @@ public sealed interface TopologyChange {
 
   /**
    * From the source's agent: the source has diverged. Adds a {@link HistoryBreak} and its {@link
-   * LossAlert}.
+   * LossAlert}. With the {@code detail} of the current break, it adds {@code lostTails} to both.
    *
    * @param assignmentEpoch the first epoch of the newest assignment that the agent knows. The
    *     change applies only during it, because a former group yields too low a {@code

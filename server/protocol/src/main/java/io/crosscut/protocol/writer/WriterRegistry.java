@@ -265,7 +265,7 @@ public final class WriterRegistry {
       isPredecessor = equals(election.grantee) && received.replacesPredecessor();
       Candidate candidate = received.candidate();
       if (isPredecessor && candidate.tail() != null) {
-        file.putWriter(election.agent, LastWriter.fromCandidate(candidate));
+        file.putWriter(election.agent, LastWriter.fromCandidate(candidate, findPredecessor()));
       }
       if (isPredecessor) {
         file.removeUncomparedClaims(election.agent, stored -> stored.id() == id);

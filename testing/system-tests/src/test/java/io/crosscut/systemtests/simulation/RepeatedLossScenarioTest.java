@@ -6,6 +6,7 @@ import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -228,6 +229,35 @@ final class RepeatedLossScenarioTest extends PaymentScenario {
     writePayment(image.getService());
 
     assertCutsAreClosedOrFlagged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void dependencyOnAnEarlierLostRunDoesNotReopenAnAcknowledgedBreak(boolean restartsAgent)
+      throws IOException {
+    database.receivesEvidence = true;
+    SimulatedDisk.Snapshot oldDisk = copyDisk(database);
+    List<Write> lostRows = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      lostRows.add(writeRow());
+      restartInTurn(
+          restartsAgent ? List.of(database.name, databaseAgent.name) : List.of(database.name));
+    }
+    writeRow();
+    simulation.runFor(FAULT_DURATION);
+    rollBackAndReseed(oldDisk);
+    acknowledgeBreaks();
+
+    for (Write lostRow : lostRows) {
+      Write dependent = submitRecord(queue, region.getService(queue.name), lostRow.replyClock, 1);
+      dependent.proofs = List.of(lostRow.replyProof);
+      awaitAcknowledgement(dependent);
+      presentProof(lostRow);
+    }
+    simulation.runFor(TIMEOUT);
+
+    assertThat(getFlags().listUnacknowledged()).isEmpty();
+    assertThat(getHistory(database).alerts()).hasSize(1);
   }
 
   private SourceCopy bootImageOfAcknowledgedBreak() throws IOException {
