@@ -24,12 +24,10 @@ record ClosedCuts(
   static final ClosedCuts EMPTY = new ClosedCuts(0, Map.of(), null);
 
   /**
-   * Bounds the Raft snapshot during an outage of the link. The discarded markers remain in the
-   * journals of the agents that were running.
+   * Bounds the heap and the Raft snapshot during an outage of the link. The discarded markers
+   * remain in the journals of the agents that were running.
    */
   static final long MAX_BYTES = 8 << 20;
-
-  private static final int MARKER_OVERHEAD_BYTES = 64;
 
   /** Consecutive markers of one generation; never empty. */
   record SourceMarkers(List<ClosedMarker> markers) {}
@@ -49,9 +47,7 @@ record ClosedCuts(
     Map<String, SourceMarkers> updated = new TreeMap<>(markersBySource);
     // The markers of a source are of similar size, so the newest one stands for all.
     long cutBytes =
-        cut.markersBySource.values().stream()
-            .mapToLong(closed -> MARKER_OVERHEAD_BYTES + closed.marker().countPositionBytes())
-            .sum();
+        cut.markersBySource.values().stream().mapToLong(ClosedMarker::estimateBytes).sum();
     long maxCount = MAX_BYTES / Math.max(1, cutBytes);
     cut.markersBySource.forEach(
         (source, closed) -> {

@@ -10,6 +10,7 @@ import io.crosscut.protocol.message.ClosureProtocol.JoinConfirmed;
 import io.crosscut.protocol.message.ClosureProtocol.LeaveClosure;
 import io.crosscut.protocol.message.ClosureProtocol.MarkerProposal;
 import io.crosscut.protocol.message.ClosureProtocol.MarkersClosed;
+import io.crosscut.protocol.message.ClosureProtocol.ReplyOverdue;
 import io.crosscut.protocol.message.ClosureProtocol.WriterBusy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class ClosureMember {
   private @Nullable EndsObserved observation;
   private long sentEpoch;
   private long messageCount;
+  private long requestedClosureId;
   private boolean isJoinConfirmed;
   private boolean isBusy;
 
@@ -82,8 +84,16 @@ final class ClosureMember {
     return observation != null && observation.closureId() == closureId ? observation.ends() : null;
   }
 
-  void sendRequest(ClosureProtocol request) {
+  void sendRequest(long closureId, ClosureProtocol request) {
+    requestedClosureId = closureId;
     connection.send(request);
+  }
+
+  /** Tells an agent that reads its connection that the last request is still unanswered. */
+  void reportOverdueReply() {
+    if (join != null && connection.getQueuedBytes() == 0) {
+      connection.send(new ReplyOverdue(join.joinId(), requestedClosureId));
+    }
   }
 
   /** Tells the agent, once for each request, that it has all markers of the leader's log. */

@@ -18,6 +18,7 @@ import io.crosscut.protocol.topology.SourceHistory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * of the writes before them. Each later round passes the reported dependencies to their sources,
  * which raise their markers and report the dependencies of the writes that this adds. The cut is
  * closed after a round that reports none. The leader never compares positions.
+ *
+ * <p>A dependency without an owner can be on a stream that is newer than its source's proposal. So
+ * all sources list their streams again, and only then it counts as an untracked write.
  *
  * <p>A closure that lacks a source defers the dependencies on it, and its cuts are never saved.
  */
@@ -53,6 +57,9 @@ final class ClosureRounds {
 
     /** The dependencies that this source has reported, until the round's last reply. */
     private List<ExternalDependency> unroutedDependencies = List.of();
+
+    /** Its dependencies without an owner, while the sources list their streams again. */
+    private List<ExternalDependency> unownedDependencies = List.of();
 
     private @Nullable MarkerProposal proposal;
     private boolean isAwaited;
@@ -82,12 +89,17 @@ final class ClosureRounds {
       return committed == null ? join.generation() - 1 : committed.getLastEpoch();
     }
 
+    private boolean hasUnsentDependencies() {
+      return !unsentDependencies.isEmpty() || !ambiguousDependencies.isEmpty();
+    }
+
     private MarkerProposal getProposal() {
       return requireNonNull(proposal);
     }
   }
 
   private final long closureId;
+  private final long leaderTerm;
   private final long lastEpoch;
   private final boolean hasAllSources;
   private final List<Participant> participants;
@@ -106,11 +118,13 @@ final class ClosureRounds {
   /** Sends the first requests. The record that opens {@code lastEpoch + 1} is committed. */
   ClosureRounds(
       long closureId,
+      long leaderTerm,
       long lastEpoch,
       List<Participant> participants,
       boolean hasAllSources,
       DeferredDependencies deferred) {
     this.closureId = closureId;
+    this.leaderTerm = leaderTerm;
     this.lastEpoch = lastEpoch;
     this.participants = participants;
     this.hasAllSources = hasAllSources;
@@ -118,7 +132,8 @@ final class ClosureRounds {
     for (Participant participant : participants) {
       if (participant.join.observesEnds()) {
         participant.isAwaited = true;
-        participant.member.sendRequest(new ObserveEnds(participant.join.joinId(), closureId));
+        participant.member.sendRequest(
+            closureId, new ObserveEnds(participant.join.joinId(), closureId));
       }
     }
     advanceObservation();
@@ -137,6 +152,7 @@ final class ClosureRounds {
       participant.isAwaited = true;
       ClosedMarker committed = participant.committed;
       participant.member.sendRequest(
+          closureId,
           new ProposeMarker(
               participant.join.joinId(),
               closureId,
@@ -145,7 +161,8 @@ final class ClosureRounds {
               hasAllSources && deferred.needsAllItems(),
               committed == null ? 0 : committed.getLastEpoch(),
               committed == null ? 0 : committed.closedBeforeMicros(),
-              participant.member.findObservedEnds(closureId)));
+              participant.member.findObservedEnds(closureId),
+              leaderTerm));
     }
   }
 
@@ -170,36 +187,60 @@ final class ClosureRounds {
     if (participants.stream().anyMatch(participant -> participant.isAwaited)) {
       return false;
     }
-    if (!hasRoutedDeferred) {
-      hasRoutedDeferred = true;
-      List<ExternalDependency> earlier = deferred.listDependencies();
-      deferred = deferred.removeDependencies();
-      routeDependencies(participants.getFirst(), earlier);
-    }
-    for (Participant participant : participants) {
-      routeDependencies(participant, participant.unroutedDependencies);
-      participant.unroutedDependencies = List.of();
-    }
-    // Sources with only unread writes wait for a round without unsent dependencies, which bounds
-    // those.
+    routeReportedDependencies();
+    boolean listsStreams =
+        participants.stream().anyMatch(participant -> !participant.unownedDependencies.isEmpty());
     List<Participant> next =
         participants.stream()
-            .filter(
-                participant ->
-                    !participant.unsentDependencies.isEmpty()
-                        || !participant.ambiguousDependencies.isEmpty())
+            .filter(participant -> listsStreams || participant.hasUnsentDependencies())
             .toList();
+    // Sources with only unread writes wait for a round without unsent dependencies.
     if (next.isEmpty()) {
       next =
           participants.stream()
               .filter(participant -> !participant.getProposal().isComplete())
               .toList();
     }
-    next.forEach(this::requestExtension);
+    requestExtensions(next, listsStreams);
     return next.isEmpty();
   }
 
-  /** Returns the result, once {@link #advanceRounds} has returned true. */
+  private void routeReportedDependencies() {
+    if (!hasRoutedDeferred) {
+      hasRoutedDeferred = true;
+      // They precede this closure, so every proposal has listed their streams.
+      List<ExternalDependency> earlier = deferred.listDependencies();
+      deferred = deferred.removeDependencies();
+      participants.getFirst().unownedDependencies = earlier;
+    }
+    for (Participant participant : participants) {
+      List<ExternalDependency> unknown =
+          routeDependencies(participant, participant.unownedDependencies);
+      participant.unownedDependencies = List.of();
+      List<ExternalDependency> unowned =
+          routeDependencies(participant, participant.unroutedDependencies);
+      participant.unroutedDependencies = List.of();
+      if (hasAllSources) {
+        participant.unknownDependencyCount += unknown.size();
+        participant.unownedDependencies = unowned;
+      } else {
+        unknown.addAll(unowned);
+        deferDependencies(unknown);
+      }
+    }
+  }
+
+  private void deferDependencies(List<ExternalDependency> unknown) {
+    if (!unknown.isEmpty()) {
+      deferred = deferred.addDependencies(unknown);
+    }
+  }
+
+  /**
+   * Returns the result, once {@link #advanceRounds} has returned true.
+   *
+   * @param wallMicros the time of the markers of an agent that reports none
+   */
   ClosedCut createCut(long wallMicros) {
     Map<String, ClosedMarker> markersBySource = new TreeMap<>();
     Map<String, Long> shippedEpochsBySource = new TreeMap<>();
@@ -214,7 +255,7 @@ final class ClosureRounds {
               participant.join.generation(),
               participant.getFirstEpoch(),
               proposal.marker(),
-              wallMicros,
+              proposal.readBeforeMicros() == 0 ? wallMicros : proposal.readBeforeMicros(),
               proposal.findings().addUntrackedWrites(participant.unknownDependencyCount),
               proposal.previousClosedBeforeMicros(),
               proposal.snapshotMarker()));
@@ -231,17 +272,19 @@ final class ClosureRounds {
       participant.proposal = proposal;
       participant.unroutedDependencies =
           DependencyToken.decodeBytes(proposal.dependencies()).dependencies();
-      proposal
-          .streamIds()
-          .forEach(
-              id ->
-                  participantsByStreamId
-                      .computeIfAbsent(id, _ -> new ArrayList<>())
-                      .add(participant));
+      for (long id : proposal.streamIds()) {
+        List<Participant> owners =
+            participantsByStreamId.computeIfAbsent(id, _ -> new ArrayList<>());
+        if (!owners.contains(participant)) {
+          owners.add(participant);
+        }
+      }
     }
   }
 
-  private void routeDependencies(Participant dependent, List<ExternalDependency> dependencies) {
+  /** Returns those of {@code dependencies} that have no owner. */
+  private List<ExternalDependency> routeDependencies(
+      Participant dependent, List<ExternalDependency> dependencies) {
     List<ExternalDependency> unknown = new ArrayList<>();
     for (ExternalDependency dependency : dependencies) {
       List<Participant> owners = participantsByStreamId.get(getRoutingId(dependency));
@@ -252,14 +295,10 @@ final class ClosureRounds {
       } else if (owners == null) {
         unknown.add(dependency);
       } else {
-        owners.stream().distinct().forEach(owner -> owner.unsentDependencies.add(dependency));
+        owners.forEach(owner -> owner.unsentDependencies.add(dependency));
       }
     }
-    if (hasAllSources) {
-      dependent.unknownDependencyCount += unknown.size();
-    } else if (!unknown.isEmpty()) {
-      deferred = deferred.addDependencies(unknown);
-    }
+    return unknown;
   }
 
   /** Returns the id of the dependency's run if its stream's sources list runs. */
@@ -283,13 +322,26 @@ final class ClosureRounds {
     }
   }
 
-  private void requestExtension(Participant participant) {
-    participant.isAwaited = true;
-    boolean isAmbiguous =
-        participant.unsentDependencies.isEmpty() && !participant.ambiguousDependencies.isEmpty();
-    byte[] page =
-        ClosureProtocol.takePage(
-            isAmbiguous ? participant.ambiguousDependencies : participant.unsentDependencies);
-    participant.member.sendRequest(new ExtendMarker(closureId, page, isAmbiguous));
+  /** No source reports further dependencies while a page is left, which bounds the unsent ones. */
+  private void requestExtensions(List<Participant> next, boolean listsStreams) {
+    record Page(byte[] required, boolean isAmbiguous) {}
+    Map<Participant, Page> pages = new LinkedHashMap<>();
+    for (Participant participant : next) {
+      boolean isAmbiguous =
+          participant.unsentDependencies.isEmpty() && !participant.ambiguousDependencies.isEmpty();
+      byte[] required =
+          ClosureProtocol.takePage(
+              isAmbiguous ? participant.ambiguousDependencies : participant.unsentDependencies);
+      pages.put(participant, new Page(required, isAmbiguous));
+    }
+    boolean hasBacklog = participants.stream().anyMatch(Participant::hasUnsentDependencies);
+    pages.forEach(
+        (participant, page) -> {
+          participant.isAwaited = true;
+          participant.member.sendRequest(
+              closureId,
+              new ExtendMarker(
+                  closureId, page.required, page.isAmbiguous, listsStreams, hasBacklog));
+        });
   }
 }

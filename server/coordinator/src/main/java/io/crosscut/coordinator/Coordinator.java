@@ -107,7 +107,11 @@ public final class Coordinator implements Closeable {
         status.term(),
         state.getLastEpoch(),
         opener == null ? List.of() : opener.getAwaitedStandbys(),
-        binding.findObstacle().or(this::findSizeObstacle).orElse(null),
+        binding
+            .findObstacle()
+            .or(this::findSizeObstacle)
+            .or(() -> Optional.ofNullable(closer).flatMap(CutCloser::findObstacle))
+            .orElse(null),
         closer == null ? List.of() : closer.listAwaitedSources(),
         opener == null ? state.history().getExtraIntervalCount() : opener.getExtraIntervalCount());
   }
@@ -195,7 +199,7 @@ public final class Coordinator implements Closeable {
     }
     if (newStatus.isLeader()) {
       Consumer<byte[]> proposer = command -> member.propose(newStatus.term(), command);
-      closer = new CutCloser(platform, agents, proposer);
+      closer = new CutCloser(platform, newStatus.term(), agents, proposer);
       opener = new EpochOpener(platform, config, agents, standbys, closer, proposer);
       opener.start(state, newStatus.electedAfterRestart());
     }

@@ -3,7 +3,9 @@ package io.crosscut.coordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.consensus.GroupMember;
 import io.crosscut.coordinator.ClosedCuts.ClosedCut;
 import io.crosscut.coordinator.ClosureRounds.Participant;
 import io.crosscut.coordinator.EpochStateMachine.CloseCut;
@@ -13,12 +15,15 @@ import io.crosscut.protocol.message.ClosureProtocol.ClosureDelayed;
 import io.crosscut.protocol.message.ClosureProtocol.WriterBusy;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's closing of cuts during one term (rules 25 to 27). It runs one closure at a time, for
@@ -29,13 +34,18 @@ import org.jspecify.annotations.Nullable;
  * released. Those cuts are not closed, so the topology first lists them as skipped.
  */
 final class CutCloser {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CutCloser.class);
   private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
   private static final long MIN_REPORTED_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** The interval at which a request or a command without an effect is checked or repeated. */
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(1);
 
   /** Further ranges are merged. Only those after the newest saved cut have an effect. */
   private static final int MAX_SKIPPED_RANGE_COUNT = 64;
 
   private final Platform platform;
+  private final long term;
   private final AgentSubscriptions agents;
   private final Consumer<byte[]> proposer;
   private final AwaitedSources awaited;
@@ -51,11 +61,18 @@ final class CutCloser {
   /** The skipped cuts that the next closure needs; null if the topology has them. */
   private @Nullable IntervalSet requiredSkippedCuts;
 
+  /** When the last closure's command was last proposed or refused. */
+  private long proposedAtNanos;
+
+  /** Why the last closure was not proposed. */
+  private @Nullable String obstacle;
+
   private boolean isReporting;
   private boolean isStopped;
 
-  CutCloser(Platform platform, AgentSubscriptions agents, Consumer<byte[]> proposer) {
+  CutCloser(Platform platform, long term, AgentSubscriptions agents, Consumer<byte[]> proposer) {
     this.platform = platform;
+    this.term = term;
     this.agents = agents;
     this.proposer = proposer;
     awaited = new AwaitedSources(platform.clock());
@@ -72,6 +89,11 @@ final class CutCloser {
     return requiredSkippedCuts == null
         ? topology
         : topology.replaceSkippedCuts(requiredSkippedCuts, epoch);
+  }
+
+  /** Returns why no cut can be closed, and the remedy. */
+  Optional<String> findObstacle() {
+    return Optional.ofNullable(obstacle);
   }
 
   /** Returns the sources that delay the closures. */
@@ -94,6 +116,7 @@ final class CutCloser {
     if (!isReporting) {
       isReporting = true;
       reportDelays();
+      platform.loop().schedule(TIMEOUT_NANOS, this::reportOverdueReplies);
     }
     for (SourceHistory source : state.topology().listCurrentSources()) {
       agents
@@ -101,10 +124,19 @@ final class CutCloser {
           .forEach(member -> member.confirmJoin(source.getName(), state.getClosedCuts()));
     }
     updateAwaitedSources(null);
+    boolean isRetryDue = platform.clock().getMonotonicNanos() - proposedAtNanos >= TIMEOUT_NANOS;
     if (proposedCommand != null && proposedCommand.appliesTo(state)) {
+      // Raft can drop a command. A duplicate no longer applies.
+      if (isRetryDue) {
+        proposedAtNanos = platform.clock().getMonotonicNanos();
+        proposer.accept(EpochStateMachine.encodeCommand(proposedCommand));
+      }
       return;
     }
     proposedCommand = null;
+    if (obstacle != null && !isRetryDue) {
+      return;
+    }
     if (rounds == null || !canContinue(rounds)) {
       startState = state;
       rounds = startRounds().orElse(null);
@@ -120,10 +152,47 @@ final class CutCloser {
     if (cut.deferred() == null) {
       awaited.resetTimeouts();
     }
-    proposedCommand =
+    CloseCut command =
         new CloseCut(
             state.incarnation(), state.getClosedCuts().lastEpoch(), cut, state.topology().epoch());
-    proposer.accept(EpochStateMachine.encodeCommand(proposedCommand));
+    byte[] bytes = EpochStateMachine.encodeCommand(command);
+    proposedAtNanos = platform.clock().getMonotonicNanos();
+    if (bytes.length > GroupMember.MAX_COMMAND_BYTES) {
+      recordOversizedCut(cut, bytes.length);
+    } else {
+      obstacle = null;
+      proposedCommand = command;
+      proposer.accept(bytes);
+    }
+  }
+
+  private void recordOversizedCut(ClosedCut cut, int byteCount) {
+    String largestSource =
+        Collections.max(
+                cut.markersBySource().entrySet(),
+                Comparator.comparingLong(entry -> entry.getValue().estimateBytes()))
+            .getKey();
+    String description =
+        ("closes no cut, because its markers have %d bytes, and the limit is %d; the largest is"
+                + " that of source '%s', so reduce its partitions or consumer groups")
+            .formatted(byteCount, GroupMember.MAX_COMMAND_BYTES, largestSource);
+    if (obstacle == null) {
+      LOGGER.error("the leader {}", description);
+    }
+    obstacle = description;
+  }
+
+  /** Includes the absent sources, which no later closure asks. */
+  private void reportOverdueReplies() {
+    if (isStopped) {
+      return;
+    }
+    for (SourceHistory source : state.topology().listCurrentSources()) {
+      if (awaited.getDelayNanos(source.getName()) >= TIMEOUT_NANOS) {
+        findWriter(source).ifPresent(writer -> writer.member.reportOverdueReply());
+      }
+    }
+    platform.loop().schedule(TIMEOUT_NANOS, this::reportOverdueReplies);
   }
 
   /** {@code current} has read all replies. */
@@ -221,7 +290,8 @@ final class CutCloser {
       return Optional.empty();
     }
     long lastEpoch = state.getLastEpoch() - 1;
-    if (lastEpoch < firstEpochs.getMax()) {
+    // Each command must raise the closed epoch, also if its sources were absent from the last one.
+    if (lastEpoch < firstEpochs.getMax() || lastEpoch <= state.getClosedCuts().lastEpoch()) {
       return Optional.empty();
     }
     DeferredDependencies deferred =
@@ -238,6 +308,11 @@ final class CutCloser {
         writer -> writer.member.pushMarkers(writer.source.getName(), state.getClosedCuts()));
     return Optional.of(
         new ClosureRounds(
-            platform.random().nextLong(), lastEpoch, participants, absentCount == 0, deferred));
+            platform.random().nextLong(),
+            term,
+            lastEpoch,
+            participants,
+            absentCount == 0,
+            deferred));
   }
 }

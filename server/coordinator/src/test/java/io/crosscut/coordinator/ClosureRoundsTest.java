@@ -7,6 +7,8 @@ import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.coordinator.ClosureRounds.Participant;
 import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.externalclient.StreamIds;
 import io.crosscut.platform.Connection;
@@ -24,10 +26,14 @@ import io.crosscut.protocol.topology.TopologyChange.SourceDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClosureRoundsTest {
   private static final long CLOSURE_ID = 1;
+  private static final long TERM = 2;
   private static final long EPOCH = 5;
 
   private record Request(String source, Message message) {}
@@ -63,11 +69,62 @@ class ClosureRoundsTest {
             createParticipant("ledger", 7, DependencyToken.EMPTY),
             createParticipant("bus", 8, row));
     ClosureRounds rounds =
-        new ClosureRounds(CLOSURE_ID, EPOCH, participants, true, DeferredDependencies.NONE);
+        new ClosureRounds(CLOSURE_ID, TERM, EPOCH, participants, true, DeferredDependencies.NONE);
 
     assertThat(rounds.advanceRounds()).isFalse();
 
     assertThat(listReceivers(ExtendMarker.class)).containsExactly("clone", "ledger");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void dependencyWithoutAnOwnerIsRoutedAfterAllSourcesListTheirStreams(boolean isNewStream) {
+    DependencyToken record = DependencyToken.createToken(List.of(new PositionDependency(9, 0, 1)));
+    Participant audit = createParticipant("audit", 7, DependencyToken.EMPTY);
+    Participant bus = createParticipant("bus", 8, record);
+    ClosureRounds rounds =
+        new ClosureRounds(
+            CLOSURE_ID, TERM, EPOCH, List.of(audit, bus), true, DeferredDependencies.NONE);
+    requests.clear();
+
+    assertThat(rounds.advanceRounds()).isFalse();
+    assertThat(requests)
+        .hasSize(2)
+        .allMatch(request -> ((ExtendMarker) request.message).listsStreams());
+    requests.clear();
+    sendProposal(audit, isNewStream ? List.of(7L, 9L) : List.of(7L), DependencyToken.EMPTY);
+    sendProposal(bus, List.of(8L), DependencyToken.EMPTY);
+
+    assertThat(rounds.advanceRounds()).isEqualTo(!isNewStream);
+    assertThat(listReceivers(ExtendMarker.class))
+        .isEqualTo(isNewStream ? List.of("audit") : List.of());
+    assertThat(countUntrackedWrites(rounds)).isEqualTo(isNewStream ? 0 : 1);
+  }
+
+  @Test
+  void noSourceReportsDependenciesWhileAPageIsUnsent() {
+    Participant bucket = createParticipant("bucket", 7, DependencyToken.EMPTY);
+    List<Participant> participants = new ArrayList<>(List.of(bucket));
+    for (String name : List.of("ledger", "bus")) {
+      List<ExternalDependency> items =
+          IntStream.range(0, 500)
+              .<ExternalDependency>mapToObj(
+                  index -> new ItemDependency(7, name + "x".repeat(200) + index))
+              .toList();
+      participants.add(
+          createParticipant(name, name.length() + 10L, DependencyToken.createToken(items)));
+    }
+    ClosureRounds rounds =
+        new ClosureRounds(CLOSURE_ID, TERM, EPOCH, participants, true, DeferredDependencies.NONE);
+    requests.clear();
+
+    assertThat(rounds.advanceRounds()).isFalse();
+    sendProposal(bucket, List.of(), DependencyToken.EMPTY);
+    assertThat(rounds.advanceRounds()).isFalse();
+
+    assertThat(requests)
+        .extracting(request -> ((ExtendMarker) request.message).withholdsDependencies())
+        .containsExactly(true, false);
   }
 
   @Test
@@ -115,7 +172,7 @@ class ClosureRoundsTest {
         createParticipant(
             "bus", 8, DependencyToken.createToken(List.of(createPosition(seenRunId)))));
     return new ClosureRounds(
-        CLOSURE_ID, EPOCH, participants, hasAllSources, DeferredDependencies.NONE);
+        CLOSURE_ID, TERM, EPOCH, participants, hasAllSources, DeferredDependencies.NONE);
   }
 
   private static PositionDependency createPosition(long runId) {
@@ -133,7 +190,7 @@ class ClosureRoundsTest {
     List<Participant> participants = List.of(createParticipant("ledger", false), bus, audit);
     Position ends = new Position(new byte[] {1});
     ClosureRounds rounds =
-        new ClosureRounds(CLOSURE_ID, EPOCH, participants, true, DeferredDependencies.NONE);
+        new ClosureRounds(CLOSURE_ID, TERM, EPOCH, participants, true, DeferredDependencies.NONE);
 
     bus.member.acceptMessage(new EndsObserved(CLOSURE_ID, ends));
     audit.member.acceptMessage(new EndsObserved(CLOSURE_ID + 1, ends));
@@ -165,6 +222,12 @@ class ClosureRoundsTest {
   private Participant createParticipant(
       String name, List<Long> streamIds, DependencyToken dependencies) {
     Participant participant = createParticipant(name, false);
+    sendProposal(participant, streamIds, dependencies);
+    return participant;
+  }
+
+  private static void sendProposal(
+      Participant participant, List<Long> streamIds, DependencyToken dependencies) {
     participant.member.acceptMessage(
         new MarkerProposal(
             CLOSURE_ID,
@@ -175,8 +238,8 @@ class ClosureRoundsTest {
             ClosureFindings.NONE,
             0,
             0,
-            null));
-    return participant;
+            null,
+            0));
   }
 
   private Participant createParticipant(String name, boolean observesEnds) {

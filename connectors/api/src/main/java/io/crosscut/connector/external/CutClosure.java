@@ -31,6 +31,15 @@ public interface CutClosure {
    */
   Set<Long> listStreamIds() throws IOException;
 
+  /**
+   * Acts like {@link #listStreamIds}, but includes every stream that existed before this call. It
+   * follows a dependency that no source has claimed, and {@link #extendMarker} must then accept
+   * those streams. Override it if streams can appear, and {@code listStreamIds} uses a cache.
+   */
+  default Set<Long> refreshStreamIds() throws IOException {
+    return listStreamIds();
+  }
+
   /** Opens a reader of the tokens of the writes that {@code end} has and {@code start} lacks. */
   DependencyCursor openDependencyCursor(Marker start, Marker end) throws IOException;
 

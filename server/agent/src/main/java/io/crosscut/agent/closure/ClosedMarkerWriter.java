@@ -8,7 +8,6 @@ import io.crosscut.agent.source.ClosureAdapter;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.DependencyToken;
-import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.platform.Message;
 import io.crosscut.protocol.marker.ClosedMarker;
 import io.crosscut.protocol.marker.MarkerEntry;
@@ -22,11 +21,14 @@ import io.crosscut.protocol.message.ClosureProtocol.MarkerProposal;
 import io.crosscut.protocol.message.ClosureProtocol.MarkersClosed;
 import io.crosscut.protocol.message.ClosureProtocol.ObserveEnds;
 import io.crosscut.protocol.message.ClosureProtocol.ProposeMarker;
+import io.crosscut.protocol.message.ClosureProtocol.ReplyOverdue;
 import io.crosscut.protocol.message.ClosureProtocol.WriterBusy;
 import io.crosscut.protocol.message.EpochRecord;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +70,10 @@ public final class ClosedMarkerWriter implements MarkerWriter {
   private final Runnable stateListener;
   private final Runnable failureListener;
   private final MarkerFollower follower;
+
+  /** The closures whose {@link ObserveEnds} waits for the source thread. */
+  private final Set<Long> observingClosureIds = new HashSet<>();
+
   private @Nullable Closure closure;
   private long joinId;
   private boolean isJoined;
@@ -241,12 +247,11 @@ public final class ClosedMarkerWriter implements MarkerWriter {
           observeEnds(request, coordinator);
       case ProposeMarker request when isProposing && request.joinId() == joinId ->
           acceptRequest(request, coordinator);
-      case ExtendMarker(long closureId, byte[] required, boolean isAmbiguous)
-          when closure != null && closure.request.closureId() == closureId ->
-          runRound(
-              requireNonNull(closure),
-              DependencyToken.decodeBytes(required).dependencies(),
-              isAmbiguous);
+      case ExtendMarker request
+          when closure != null && closure.request.closureId() == request.closureId() ->
+          runRound(requireNonNull(closure), request);
+      case ReplyOverdue(long id, long closureId) when id == joinId && !willAnswer(closureId) ->
+          joinClosure();
       default -> {}
     }
     advanceState();
@@ -276,12 +281,17 @@ public final class ClosedMarkerWriter implements MarkerWriter {
   private void observeEnds(ObserveEnds request, Consumer<Message> leader) {
     // A read of the ended epochs would only delay the proposal that follows.
     source.recordProposal(follower.getLastEndedEpoch());
+    observingClosureIds.add(request.closureId());
     context
         .access()
         .submit(
             source::observeEnds,
-            ends -> leader.accept(new EndsObserved(request.closureId(), ends)),
+            ends -> {
+              observingClosureIds.remove(request.closureId());
+              leader.accept(new EndsObserved(request.closureId(), ends));
+            },
             () -> {
+              observingClosureIds.remove(request.closureId());
               if (isProposing && request.joinId() == joinId) {
                 reportFailure();
               }
@@ -317,7 +327,9 @@ public final class ClosedMarkerWriter implements MarkerWriter {
   private void acceptRequest(ProposeMarker request, Consumer<Message> leader) {
     long nextEpoch = follower.getAcceptedEpoch() + 1;
     if (request.firstEpoch() == nextEpoch) {
-      replaceClosure(new Closure(request, leader));
+      if (!isFromDeposedLeader(request)) {
+        replaceClosure(new Closure(request, leader));
+      }
     } else if (request.firstEpoch() < nextEpoch) {
       // The sender is a former leader, or its log lacks markers. It must continue after them.
       joinClosure();
@@ -329,6 +341,23 @@ public final class ClosedMarkerWriter implements MarkerWriter {
           request.firstEpoch() - 1);
       reportFailure();
     }
+  }
+
+  /**
+   * Terms start again if all coordinators lose their disks. The new leader's {@link ReplyOverdue}
+   * then ends the closure of the higher term.
+   */
+  private boolean isFromDeposedLeader(ProposeMarker request) {
+    return closure != null
+        && closure.request.firstEpoch() == request.firstEpoch()
+        && request.leaderTerm() > 0
+        && request.leaderTerm() < closure.request.leaderTerm();
+  }
+
+  private boolean willAnswer(long closureId) {
+    return closure != null && closure.request.closureId() == closureId
+        ? closure.isStarted || follower.getAcceptedEpoch() < closure.request.firstEpoch()
+        : observingClosureIds.contains(closureId);
   }
 
   private void replaceClosure(@Nullable Closure next) {
@@ -361,18 +390,25 @@ public final class ClosedMarkerWriter implements MarkerWriter {
         && current.request.lastEpoch() <= follower.getLastEndedEpoch()) {
       current.isStarted = true;
       source.recordProposal(current.request.lastEpoch());
-      runRound(current, List.of(), /* isAmbiguous= */ false);
+      runRound(
+          current,
+          new ExtendMarker(
+              current.request.closureId(),
+              DependencyToken.EMPTY.encodeBytes(),
+              /* isAmbiguous= */ false,
+              /* listsStreams= */ false,
+              /* withholdsDependencies= */ false));
     }
   }
 
-  private void runRound(Closure current, List<ExternalDependency> required, boolean isAmbiguous) {
+  private void runRound(Closure current, ExtendMarker request) {
     context
         .access()
         .submit(
             () ->
                 current.isReplaced
                     ? Optional.<MarkerProposal>empty()
-                    : computeProposal(current, required, isAmbiguous),
+                    : computeProposal(current, request),
             proposal -> {
               if (!current.isReplaced) {
                 proposal.ifPresentOrElse(current.leader, this::joinClosure);
@@ -386,8 +422,8 @@ public final class ClosedMarkerWriter implements MarkerWriter {
   }
 
   /** Runs on the source thread. */
-  private Optional<MarkerProposal> computeProposal(
-      Closure current, List<ExternalDependency> required, boolean isAmbiguous) throws IOException {
+  private Optional<MarkerProposal> computeProposal(Closure current, ExtendMarker request)
+      throws IOException {
     if (current.proposer == null) {
       MarkerEntry previous = requireNonNull(context.journal().getLastEntry());
       if (previous.getEpoch() != current.request.firstEpoch() - 1) {
@@ -395,10 +431,11 @@ public final class ClosedMarkerWriter implements MarkerWriter {
         return Optional.empty();
       }
       verifyJournal(current.request);
-      current.proposer = new MarkerProposer(context.source(), source, current.request, previous);
+      current.proposer =
+          new MarkerProposer(
+              context.platform().clock(), context.source(), source, current.request, previous);
     }
-    return Optional.of(
-        current.proposer.runRound(required, isAmbiguous, context.progress().shippedEpoch));
+    return Optional.of(current.proposer.runRound(request, context.progress().shippedEpoch));
   }
 
   /** Runs on the source thread. Compares the journal with the leader's last marker. */

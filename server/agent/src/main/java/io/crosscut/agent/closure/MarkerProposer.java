@@ -9,12 +9,15 @@ import io.crosscut.connector.external.DependencyCursor;
 import io.crosscut.connector.external.DependencySink;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.externalclient.DependencyAccumulator;
+import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.platform.Clock;
 import io.crosscut.protocol.marker.ClosureFindings;
 import io.crosscut.protocol.marker.MarkerEntry;
 import io.crosscut.protocol.message.ClosureProtocol;
+import io.crosscut.protocol.message.ClosureProtocol.ExtendMarker;
 import io.crosscut.protocol.message.ClosureProtocol.MarkerProposal;
 import io.crosscut.protocol.message.ClosureProtocol.ProposeMarker;
 import java.io.IOException;
@@ -59,6 +62,7 @@ final class MarkerProposer {
     }
   }
 
+  private final Clock clock;
   private final CutClosure closure;
   private final long closureId;
   private final MarkerEntry previous;
@@ -80,8 +84,13 @@ final class MarkerProposer {
    * Reads the ends of the streams (rule 25). {@code previous} is the marker of the previous cut.
    */
   MarkerProposer(
-      SourceAdapter source, ClosureAdapter closure, ProposeMarker request, MarkerEntry previous)
+      Clock clock,
+      SourceAdapter source,
+      ClosureAdapter closure,
+      ProposeMarker request,
+      MarkerEntry previous)
       throws IOException {
+    this.clock = clock;
     this.previous = previous;
     this.closure = closure;
     closureId = request.closureId();
@@ -96,10 +105,14 @@ final class MarkerProposer {
     unreportedStreamIds = closure.listStreamIds().stream().sorted().toList();
   }
 
-  /** Raises the marker to include {@code required}, and returns the reply of this round. */
-  MarkerProposal runRound(List<ExternalDependency> required, boolean isAmbiguous, long shippedEpoch)
-      throws IOException {
-    if (isAmbiguous) {
+  /** Raises the marker as {@code request} requires, and returns the reply of this round. */
+  MarkerProposal runRound(ExtendMarker request, long shippedEpoch) throws IOException {
+    if (request.listsStreams()) {
+      unreportedStreamIds = closure.refreshStreamIds().stream().sorted().toList();
+    }
+    List<ExternalDependency> required =
+        DependencyToken.decodeBytes(request.required()).dependencies();
+    if (request.isAmbiguous()) {
       // The leader has counted each of them as an untracked write.
       raiseMarker(closure.extendMarker(proposedMarker, required).marker());
     } else {
@@ -110,10 +123,13 @@ final class MarkerProposer {
       raiseMarker(listing.marker());
       needsAllItems = !listing.isComplete();
     }
-    if (unreportedDependencies.isEmpty() && !isScanned()) {
+    if (!request.withholdsDependencies() && unreportedDependencies.isEmpty() && !isScanned()) {
       scanWrites();
     }
-    byte[] dependencies = ClosureProtocol.takePage(unreportedDependencies);
+    byte[] dependencies =
+        request.withholdsDependencies()
+            ? DependencyToken.EMPTY.encodeBytes()
+            : ClosureProtocol.takePage(unreportedDependencies);
     MarkerProposal proposal =
         new MarkerProposal(
             closureId,
@@ -124,7 +140,8 @@ final class MarkerProposer {
             findings,
             shippedEpoch,
             previous.placedBeforeMicros(),
-            previous.getEpoch() < previous.generation() ? previous.marker() : null);
+            previous.getEpoch() < previous.generation() ? previous.marker() : null,
+            clock.getWallMicros());
     unreportedStreamIds = List.of();
     return proposal;
   }

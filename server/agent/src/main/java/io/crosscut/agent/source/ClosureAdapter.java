@@ -67,6 +67,11 @@ public final class ClosureAdapter implements CutClosure, EndObserver {
   }
 
   @Override
+  public Set<Long> refreshStreamIds() throws IOException {
+    return readLog("list the streams", closure::refreshStreamIds);
+  }
+
+  @Override
   public DependencyCursor openDependencyCursor(Marker start, Marker end) throws IOException {
     DependencyCursor cursor =
         readLog("open the log", () -> closure.openDependencyCursor(start, end));

@@ -79,6 +79,7 @@ public sealed interface ClosureProtocol extends ProtocolMessage {
    * @param committedEpoch the last epoch of the source's newest marker in the leader's log, or 0
    * @param committedBeforeMicros the {@link ClosedMarker#closedBeforeMicros} of that marker
    * @param observedEnds those of this closure's {@link EndsObserved}, if the source has sent one
+   * @param leaderTerm the sender's Raft term; 0 from an earlier release
    */
   record ProposeMarker(
       long joinId,
@@ -88,7 +89,8 @@ public sealed interface ClosureProtocol extends ProtocolMessage {
       boolean includesAllItems,
       long committedEpoch,
       long committedBeforeMicros,
-      @Nullable Position observedEnds)
+      @Nullable Position observedEnds,
+      long leaderTerm)
       implements ClosureProtocol {}
 
   /**
@@ -96,19 +98,34 @@ public sealed interface ClosureProtocol extends ProtocolMessage {
    *
    * @param isAmbiguous whether {@code required} can be on another source with the same stream id,
    *     so that a dependency that this source lacks is no finding
+   * @param listsStreams a dependency has no owner, so the reply must have the present streams
+   * @param withholdsDependencies the leader has a backlog of them, so the reply must have none
    */
-  record ExtendMarker(long closureId, byte[] required, boolean isAmbiguous)
+  record ExtendMarker(
+      long closureId,
+      byte[] required,
+      boolean isAmbiguous,
+      boolean listsStreams,
+      boolean withholdsDependencies)
       implements ClosureProtocol {}
+
+  /**
+   * From the leader, every second while it waits for a reply. An agent that has ignored or dropped
+   * that closure joins again, which restarts it.
+   */
+  record ReplyOverdue(long joinId, long closureId) implements ClosureProtocol {}
 
   /**
    * The one reply to each {@link ProposeMarker} and {@link ExtendMarker}.
    *
-   * @param streamIds the source's streams in the first reply, and empty in later ones
+   * @param streamIds the source's streams in the first reply and on request; otherwise empty
    * @param dependencies those of the writes before {@code marker} that no earlier reply has covered
    * @param isComplete whether the replies have covered all those writes
    * @param findings the total of this closure
    * @param shippedEpoch the source's newest delta that two standbys have
    * @param previousClosedBeforeMicros see {@link ClosedMarker}, also for {@code snapshotMarker}
+   * @param readBeforeMicros the agent's wall clock after it read {@code marker}; 0 from an earlier
+   *     release
    */
   record MarkerProposal(
       long closureId,
@@ -119,7 +136,8 @@ public sealed interface ClosureProtocol extends ProtocolMessage {
       ClosureFindings findings,
       long shippedEpoch,
       long previousClosedBeforeMicros,
-      @Nullable Marker snapshotMarker)
+      @Nullable Marker snapshotMarker,
+      long readBeforeMicros)
       implements ClosureProtocol {}
 
   /** From any coordinator: committed markers of the agent's source, in epoch order. */

@@ -124,7 +124,7 @@ public sealed interface EpochProtocol extends ProtocolMessage {
    *
    * @param state {@code leader}, {@code follower} or {@code recovering}
    * @param awaitedStandbys describes the standbys without which this leader opens no epoch
-   * @param obstacle why this coordinator refuses the standbys, and the remedy
+   * @param obstacle why this coordinator refuses the standbys or closes no cut, and the remedy
    * @param awaitedSources the external sources whose markers this leader is waiting for
    * @param extraIntervalCount see {@link EpochRecord}; a leader includes those of the open epoch
    */

@@ -61,7 +61,7 @@ public final class MessageValidator {
       case SourceHint(SourceHistory source) -> isValidSource(source, MAX_OPENED_EPOCH);
       case EpochsOpened(List<EpochRecord> records) ->
           isSorted(records.stream().map(EpochRecord::epoch).toList(), 1, MAX_OPENED_EPOCH);
-      case ExtendMarker(_, byte[] required, _) -> isValidToken(required);
+      case ExtendMarker extension -> isValidToken(extension.required());
       case MarkerProposal proposal -> isValidToken(proposal.dependencies());
       case MarkersClosed(List<ClosedMarker> markers) ->
           markers.stream()

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -109,6 +110,8 @@ final class ExternalRun {
   private long maxWindowNanos;
   private BiPredicate<SimulatedProcess, Message> isDropped = (_, _) -> false;
 
+  private Function<Message, List<Message>> deliveryFilter = List::of;
+
   private ExternalRun(long seed, List<Integer> agentCounts) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
@@ -136,6 +139,32 @@ final class ExternalRun {
         Duration.ofSeconds(3));
     Result result = run.finishScenario();
     return new Takeover(normalWindow, Duration.ofNanos(run.maxWindowNanos), result);
+  }
+
+  /** Starts a cluster with one agent for each source, and runs it until its cuts are fresh. */
+  static ExternalRun startWithSingleAgents(long seed) {
+    ExternalRun run = new ExternalRun(seed, List.of(1, 1, 1));
+    run.startCluster();
+    run.simulation.runFor(Duration.ofSeconds(1));
+    run.maxWindowNanos = 0;
+    return run;
+  }
+
+  Simulation getSimulation() {
+    return simulation;
+  }
+
+  List<ExternalServer> getServers() {
+    return servers;
+  }
+
+  Duration getMaxLossWindow() {
+    return Duration.ofNanos(maxWindowNanos);
+  }
+
+  /** Makes {@code filter} choose what the network delivers in place of each message. */
+  void setDeliveryFilter(Function<Message, List<Message>> filter) {
+    deliveryFilter = filter;
   }
 
   /** Returns how often a source changes its writer while every standby has {@code syncLatency}. */
@@ -204,7 +233,7 @@ final class ExternalRun {
     return result;
   }
 
-  private Result finishScenario() throws IOException {
+  Result finishScenario() throws IOException {
     runForUpTo(1000);
     clients.forEach(ExternalClient::stop);
     // Every item reaches its log, and each later cut must have all writes.
@@ -267,7 +296,7 @@ final class ExternalRun {
         .setMessageFilter(
             (sender, message) -> {
               recordMessage(message);
-              return isDropped.test(sender, message) ? List.of() : List.of(message);
+              return isDropped.test(sender, message) ? List.of() : deliveryFilter.apply(message);
             });
     for (String name : COORDINATORS) {
       addNode(name, name, platform -> Coordinator.start(platform, config, name));

@@ -44,6 +44,9 @@ final class ExternalServer {
 
   boolean delaysSnapshot;
 
+  /** Each proposal lacks the stream's id, as if the stream had appeared just afterwards. */
+  boolean listsStreamLate;
+
   ExternalServer(String name, long streamId, boolean hasItems) {
     this.name = name;
     this.streamId = streamId;

@@ -171,6 +171,11 @@ final class ExternalSource implements Source, CutClosure {
 
   @Override
   public Set<Long> listStreamIds() {
+    return server.listsStreamLate ? Set.of() : refreshStreamIds();
+  }
+
+  @Override
+  public Set<Long> refreshStreamIds() {
     return Set.of(server.streamId);
   }
 
