@@ -161,6 +161,10 @@ class KafkaRestoreTest {
                 });
     assertThatThrownBy(() -> backup.loadInto(table, failing))
         .hasMessageContaining("The destination is incomplete");
+    try (Admin admin = destination.createAdmin()) {
+      waitUntil(
+          "the broker lists the topic", () -> admin.listTopics().names().get().contains(topic));
+    }
     assertThat(readGroupOffset(destination, topic, topic)).isNull();
     try (KafkaSource restored = new KafkaSource(() -> table);
         Producer<String, String> producer = createProducer(destination)) {

@@ -31,16 +31,25 @@ public final class SharedClusters {
     if (production == null) {
       Map<String, String> settings = createSecuritySettings();
       settings.put("log.cleaner.backoff.ms", "100");
+      // Brokers label the topic settings that follow from these keys as defaults.
+      settings.put("log.retention.hours", "720");
+      settings.put("log.roll.hours", "240");
       production = startCluster("production", settings);
       production.createTopic(KafkaDependencies.COMMIT_TOKEN_TOPIC, 1, Map.of());
     }
     return production;
   }
 
-  /** Has the security settings of production. */
+  /** Has the security settings of production, and other defaults for topics. */
   public static synchronized KafkaCluster getDestination() throws IOException {
     if (destination == null) {
-      destination = startCluster("destination", createSecuritySettings());
+      Map<String, String> settings = createSecuritySettings();
+      settings.put("log.cleaner.backoff.ms", "100");
+      settings.put("log.cleaner.delete.retention.ms", "1000");
+      settings.put("log.retention.bytes", "500000000");
+      settings.put("log.segment.bytes", "1048576");
+      settings.put("message.max.bytes", "900000");
+      destination = startCluster("destination", settings);
     }
     return destination;
   }

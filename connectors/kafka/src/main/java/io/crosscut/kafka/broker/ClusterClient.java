@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.kafka.KafkaConfig;
 import io.crosscut.kafka.broker.BrokerConnections.Call;
 import io.crosscut.kafka.cut.PartitionId;
+import io.crosscut.kafka.cut.TopicDefaults;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -206,7 +207,7 @@ public final class ClusterClient implements Closeable {
     return requireNonNull(readOffsets(List.of(partition), kind).get(partition));
   }
 
-  /** Returns, by topic, the settings that the topic or its broker sets. */
+  /** Returns, by topic, the effective settings, except those that have Kafka's defaults. */
   public Map<String, SortedMap<String, String>> readSettings(Collection<String> topics)
       throws IOException {
     Map<String, SortedMap<String, String>> settingsByTopic = new HashMap<>();
@@ -232,7 +233,8 @@ public final class ClusterClient implements Closeable {
       SortedMap<String, String> settings = new TreeMap<>();
       for (DescribeConfigsResourceResult setting : result.configs()) {
         if (setting.value() != null
-            && setting.configSource() != DescribeConfigsResponse.ConfigSource.DEFAULT_CONFIG.id()) {
+            && (setting.configSource() != DescribeConfigsResponse.ConfigSource.DEFAULT_CONFIG.id()
+                || TopicDefaults.mustStoreValue(setting.name(), setting.value()))) {
           settings.put(setting.name(), setting.value());
         }
       }

@@ -19,7 +19,7 @@ public record CutState(
     SortedMap<String, Topic> topics,
     List<Partition> partitions,
     List<OffsetsLog> offsetsLogs) {
-  /** A topic, with those of its settings that differ from Kafka's defaults. */
+  /** A topic, with those of its settings that differ from {@link TopicDefaults}. */
   public record Topic(UUID id, int replicationFactor, SortedMap<String, String> settings) {}
 
   /**

@@ -12,22 +12,31 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeClusterResult;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicListing;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -37,6 +46,8 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * meanwhile.
  */
 public final class KafkaRestore implements Closeable {
+  private static final Set<GroupState> IDLE_STATES = Set.of(GroupState.EMPTY, GroupState.DEAD);
+
   private final KafkaConfig destination;
   private final Path stateDirectory;
   private final Admin admin;
@@ -106,24 +117,35 @@ public final class KafkaRestore implements Closeable {
             .toList();
     LoadProgress progress = readProgress(clusterId).orElse(null);
     if (progress == null) {
-      validateCut(cut.getState(), topics);
-      progress = new LoadProgress(clusterId, preservesOffsets(), Map.of(), null);
-      progress.writeTo(stateDirectory);
+      requireAbsentTopics(cut.getState().topics().keySet());
+      progress = new LoadProgress(clusterId, preservesOffsets(), Map.of(), null, null, null);
     }
-    createIncompleteTopic();
-    if (progress.unfinishedTopic() != null) {
-      deleteTopic(progress.unfinishedTopic());
-    }
+    Map<String, TopicListing> existing =
+        new HashMap<>(
+            ClientSettings.awaitResult("list topics", admin.listTopics().namesToListings()));
+    List<RestoredTopic> unloaded = new ArrayList<>();
     for (RestoredTopic topic : topics) {
-      if (!isLoaded(topic.name(), progress)) {
-        progress = progress.withUnfinishedTopic(topic.name());
-        progress.writeTo(stateDirectory);
-        progress = progress.withLoadedTopic(topic.name(), loadTopic(cut, topic));
-        progress.writeTo(stateDirectory);
+      if (!isLoaded(topic.name(), progress, existing)) {
+        unloaded.add(topic);
       }
     }
+    validateCut(cut.getState(), unloaded, existing.keySet());
+    progress.writeTo(stateDirectory);
+    if (!unloaded.isEmpty()) {
+      createIncompleteTopic();
+    }
+    TopicListing unfinished = existing.get(progress.unfinishedTopic());
+    if (unfinished != null) {
+      var _ =
+          ClientSettings.awaitResult(
+              "delete topic " + unfinished.name(),
+              admin.deleteTopics(TopicCollection.ofTopicIds(List.of(unfinished.topicId()))).all());
+    }
+    for (RestoredTopic topic : unloaded) {
+      progress = loadTopic(cut, topic, progress);
+    }
     deleteTopic(getIncompleteTopic(destination.name()));
-    return topics.stream().flatMap(topic -> topic.warnings().stream()).toList();
+    return topics.stream().map(progress::listWarnings).flatMap(List::stream).toList();
   }
 
   @Override
@@ -131,26 +153,62 @@ public final class KafkaRestore implements Closeable {
     admin.close(Duration.ZERO);
   }
 
-  /** Refuses a topic that somebody else has created since the restore began. */
-  private boolean isLoaded(String topic, LoadProgress progress) throws IOException {
-    if (topic.equals(progress.unfinishedTopic())) {
+  /** Refuses a topic that somebody else has created, or taken into use, since the restore began. */
+  private boolean isLoaded(String topic, LoadProgress progress, Map<String, TopicListing> existing)
+      throws IOException {
+    TopicListing listing = existing.get(topic);
+    if (listing == null) {
       return false;
     }
-    TopicListing listing =
-        ClientSettings.awaitResult("list topics", admin.listTopics().namesToListings()).get(topic);
-    if (listing != null
-        && !listing.topicId().toString().equals(progress.loadedTopicIds().get(topic))) {
+    boolean isUnfinished = topic.equals(progress.unfinishedTopic());
+    String ownId =
+        isUnfinished ? progress.unfinishedTopicId() : progress.loadedTopicIds().get(topic);
+    boolean isOwn =
+        (isUnfinished && ownId == null)
+            ? hasLoadSettings(topic)
+            : listing.topicId().toString().equals(ownId);
+    if (!isOwn) {
       throw new IOException(
-          ("a client has created topic %s at the destination during the restore; stop all clients,"
-                  + " delete that topic, and run the same command again")
+          ("a client has created topic %s at the destination since this restore began; unless it is"
+                  + " in use, delete that topic, and run the same command again")
               .formatted(topic));
     }
-    return listing != null;
+    String incompleteTopic = getIncompleteTopic(destination.name());
+    if (isUnfinished && !existing.containsKey(incompleteTopic)) {
+      throw new IOException(
+          ("somebody has deleted topic %s at the destination, so applications may use the"
+                  + " unfinished topic %s; unless they do, delete it too, and run the same command"
+                  + " again")
+              .formatted(incompleteTopic, topic));
+    }
+    return !isUnfinished;
   }
 
-  private Uuid loadTopic(StagedCut cut, RestoredTopic topic) throws IOException {
+  /** Recognizes a topic whose restore has ended before it could record the id. */
+  private boolean hasLoadSettings(String topic) throws IOException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    return ClientSettings.awaitResult(
+            "read the settings of topic " + topic, admin.describeConfigs(List.of(resource)).all())
+        .values()
+        .stream()
+        .flatMap(settings -> settings.entries().stream())
+        .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+        .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value))
+        .equals(RestoredTopic.LOAD_SETTINGS);
+  }
+
+  /** Returns the progress with {@code topic}. */
+  private LoadProgress loadTopic(StagedCut cut, RestoredTopic topic, LoadProgress progress)
+      throws IOException {
     try {
-      return new TopicLoader(destination, admin, cut).loadTopic(topic);
+      TopicLoader loader = new TopicLoader(destination, admin, cut);
+      progress.withUnfinishedTopic(topic.name(), null).writeTo(stateDirectory);
+      Uuid topicId = loader.createTopic(topic);
+      progress.withUnfinishedTopic(topic.name(), topicId).writeTo(stateDirectory);
+      LoadProgress loaded =
+          progress.withLoadedTopic(topic.name(), topicId, loader.loadTopic(topic, topicId));
+      loaded.writeTo(stateDirectory);
+      return loaded;
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException e) {
@@ -162,9 +220,17 @@ public final class KafkaRestore implements Closeable {
   }
 
   /** Checks what only the downloaded cut shows. */
-  private void validateCut(CutState state, List<RestoredTopic> topics) throws IOException {
-    requireAbsentTopics(state.topics().keySet());
+  private void validateCut(CutState state, List<RestoredTopic> topics, Set<String> existingTopics)
+      throws IOException {
+    Set<String> groups = new TreeSet<>();
     for (RestoredTopic topic : topics) {
+      state.partitions().stream()
+          .filter(partition -> partition.id().topic().equals(topic.name()))
+          .forEach(partition -> groups.addAll(partition.offsetsByGroup().keySet()));
+      if (existingTopics.contains(topic.name())) {
+        // An earlier run has checked and created it.
+        continue;
+      }
       try {
         var _ =
             ClientSettings.awaitResult(
@@ -180,29 +246,38 @@ public final class KafkaRestore implements Closeable {
             e);
       }
     }
-    Set<String> groups = new TreeSet<>();
-    state.partitions().forEach(partition -> groups.addAll(partition.offsetsByGroup().keySet()));
-    for (String group : groups) {
-      if (hasMembers(group)) {
-        throw new UsageException(
-            "group %s has members at the destination of source '%s'; stop those consumers"
-                .formatted(group, destination.name()));
-      }
+    if (!groups.isEmpty()) {
+      requireIdleGroups(groups);
     }
   }
 
-  private boolean hasMembers(String group) throws IOException {
-    try {
-      return ClientSettings.awaitResult(
-              "describe group " + group, admin.describeConsumerGroups(List.of(group)).all())
-          .values()
-          .stream()
-          .anyMatch(description -> !description.members().isEmpty());
-    } catch (IOException e) {
-      if (e.getCause() instanceof GroupIdNotFoundException) {
-        return false;
+  /** Only a listing has the groups of every protocol, and the one with the empty id. */
+  private void requireIdleGroups(Set<String> groups) throws IOException {
+    // A listing omits the groups that this client may not access, whereas this fails for them.
+    var _ =
+        ClientSettings.awaitResult(
+            "read the offsets of the groups",
+            admin
+                .listConsumerGroupOffsets(
+                    groups.stream()
+                        .collect(
+                            Collectors.toMap(
+                                group -> group, _ -> new ListConsumerGroupOffsetsSpec())))
+                .all());
+    for (GroupListing group : ClientSettings.awaitResult("list groups", admin.listGroups().all())) {
+      if (!groups.contains(group.groupId())) {
+        continue;
       }
-      throw e;
+      if (group.type().equals(Optional.of(GroupType.SHARE))) {
+        throw new UsageException(
+            "group %s is a share group at the destination of source '%s', and takes no offsets; delete it"
+                .formatted(group.groupId(), destination.name()));
+      }
+      if (!IDLE_STATES.contains(group.groupState().orElse(GroupState.UNKNOWN))) {
+        throw new UsageException(
+            "group %s has members at the destination of source '%s'; stop those consumers"
+                .formatted(group.groupId(), destination.name()));
+      }
     }
   }
 

@@ -20,6 +20,8 @@ import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -42,6 +44,11 @@ final class PartitionAppender implements Closeable {
   /** No coordinator reaches this id, because they count from 0. */
   private static final long UNUSED_PRODUCER_ID = Long.MAX_VALUE;
 
+  private static final int ABORT_BATCH_BYTES =
+      MemoryRecords.withEndTransactionMarker(
+              UNUSED_PRODUCER_ID, (short) 0, new EndTransactionMarker(ControlRecordType.ABORT, 0))
+          .sizeInBytes();
+
   /** The partition has records that this restore has not counted. */
   private static final class OffsetMismatchException extends IOException {
     OffsetMismatchException(PartitionId partition, long actualOffset, long expectedOffset) {
@@ -60,6 +67,7 @@ final class PartitionAppender implements Closeable {
   private final PartitionId partition;
   private final Uuid topicId;
   private long endOffset;
+  private long appendedBytes;
   private boolean isEndKnown;
 
   PartitionAppender(KafkaConfig destination, PartitionId partition, Uuid topicId)
@@ -73,6 +81,10 @@ final class PartitionAppender implements Closeable {
     return endOffset;
   }
 
+  long getAppendedBytes() {
+    return appendedBytes;
+  }
+
   /** Appends one batch of {@code recordCount} records. */
   void appendBatch(MemoryRecords batch, int recordCount) throws IOException {
     long startOffset = endOffset;
@@ -83,6 +95,7 @@ final class PartitionAppender implements Closeable {
           requireOffset(produceBatch(batch), startOffset);
           endOffset += recordCount;
         });
+    appendedBytes += batch.sizeInBytes();
   }
 
   /**
@@ -90,6 +103,7 @@ final class PartitionAppender implements Closeable {
    * are the only records that a client can write and that no consumer receives.
    */
   void skipOffsets(long targetOffset) throws IOException {
+    appendedBytes += Math.max(0, targetOffset - endOffset) * ABORT_BATCH_BYTES;
     while (endOffset < targetOffset) {
       long chunkEnd = Math.min(targetOffset, endOffset + MAX_MARKERS_PER_REQUEST);
       appendUntil(

@@ -4,7 +4,6 @@ import io.crosscut.kafka.broker.ClientSettings;
 import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.cut.PartitionId;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -13,11 +12,8 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.Record;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * offset or, without {@code preservesOffsets}, at the next free one.
  */
 final class PartitionLoader {
+  /** Each group's offset in a restored partition, and the size of that partition's log. */
+  record LoadedPartition(Map<String, Long> offsetsByGroup, long byteCount) {}
+
   /** The uncompressed size at which a batch is sent. */
   private static final int BATCH_BYTES = 512 << 10;
 
@@ -46,10 +45,11 @@ final class PartitionLoader {
   private final Admin admin;
   private final Map<String, Long> offsetsByGroup = new HashMap<>();
   private final Deque<Map.Entry<String, CutState.GroupOffset>> unmappedGroups = new ArrayDeque<>();
-  private @Nullable MemoryRecordsBuilder batch;
+  private @Nullable BatchBuilder batch;
   private int batchBytes;
   private boolean isStarted;
   private long logStartOffset;
+  private long deletedBytes;
 
   PartitionLoader(
       CutState.Partition partition,
@@ -61,12 +61,13 @@ final class PartitionLoader {
     this.appender = appender;
     this.admin = admin;
     partition.offsetsByGroup().entrySet().stream()
+        // A negative commit resets a group: its consumers treat it as no offset.
+        .filter(group -> group.getValue().offset() >= 0)
         .sorted(Comparator.comparingLong(group -> group.getValue().offset()))
         .forEach(unmappedGroups::add);
   }
 
-  /** Returns each group's offset in the restored partition. */
-  Map<String, Long> loadPartition(StagedCut cut, int streamIndex) throws IOException {
+  LoadedPartition loadPartition(StagedCut cut, int streamIndex) throws IOException {
     cut.scanCommittedBatches(
         streamIndex,
         stored ->
@@ -78,7 +79,7 @@ final class PartitionLoader {
     sendBatch();
     mapGroupsThrough(Long.MAX_VALUE);
     appender.verifyEndOffset();
-    return offsetsByGroup;
+    return new LoadedPartition(offsetsByGroup, appender.getAppendedBytes() - deletedBytes);
   }
 
   private void addRecord(Record record, CompressionType compression) throws IOException {
@@ -91,13 +92,13 @@ final class PartitionLoader {
     mapGroupsThrough(record.offset());
     if (batch != null
         && (batchBytes + record.sizeInBytes() > BATCH_BYTES
-            || batch.compression().type() != compression)) {
+            || batch.getCompression() != compression)) {
       sendBatch();
     }
     if (batch == null) {
-      batch = createBuilder(compression);
+      batch = new BatchBuilder(compression);
     }
-    batch.append(record.timestamp(), record.key(), record.value(), record.headers());
+    batch.addRecord(record.timestamp(), record.key(), record.value(), record.headers());
     batchBytes += record.sizeInBytes();
   }
 
@@ -120,6 +121,7 @@ final class PartitionLoader {
       logStartOffset =
           offset - partition.startOffset() > MAX_LEADING_GAP ? offset : partition.startOffset();
       advanceLogStart();
+      deletedBytes = appender.getAppendedBytes();
     }
     if (offset > getNextOffset()) {
       sendBatch();
@@ -154,30 +156,22 @@ final class PartitionLoader {
 
   private void sendBatch() throws IOException {
     if (batch != null) {
-      appender.appendBatch(batch.build(), batch.numRecords());
+      appender.appendBatch(batch.buildBatch(), batch.getRecordCount());
       batch = null;
       batchBytes = 0;
     }
   }
 
   private long getNextOffset() {
-    return appender.getEndOffset() + (batch == null ? 0 : batch.numRecords());
+    return appender.getEndOffset() + (batch == null ? 0 : batch.getRecordCount());
   }
 
   /** The time 0 makes the broker start a new segment for the first real record. */
-  private static MemoryRecords createFiller(int recordCount) {
-    MemoryRecordsBuilder filler = createBuilder(CompressionType.ZSTD);
+  private static MemoryRecords createFiller(int recordCount) throws IOException {
+    BatchBuilder filler = new BatchBuilder(CompressionType.ZSTD);
     for (int index = 0; index < recordCount; index++) {
-      filler.append(0, (byte[]) null, null);
+      filler.addRecord(0, null, null, Record.EMPTY_HEADERS);
     }
-    return filler.build();
-  }
-
-  private static MemoryRecordsBuilder createBuilder(CompressionType compression) {
-    return MemoryRecords.builder(
-        ByteBuffer.allocate(4096),
-        Compression.of(compression).build(),
-        TimestampType.CREATE_TIME,
-        0);
+    return filler.buildBatch();
   }
 }

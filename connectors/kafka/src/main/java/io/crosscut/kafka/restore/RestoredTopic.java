@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.kafka.KafkaConfig;
 import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.TopicDefaults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,8 +53,6 @@ record RestoredTopic(
   /** The topics of a newer cut expire their records when production would have. */
   private static final Duration MAX_IGNORED_CUT_AGE = Duration.ofHours(1);
 
-  private static final long DEFAULT_RETENTION_MS = Duration.ofDays(7).toMillis();
-
   static RestoredTopic planTopic(
       CutState state,
       String name,
@@ -70,17 +69,24 @@ record RestoredTopic(
           "topic %s has %d replicas instead of %d, because the destination has no more brokers"
               .formatted(name, replicationFactor, topic.replicationFactor()));
     }
-    Map<String, String> settings = new TreeMap<>(topic.settings());
+    Map<String, String> settings = new TreeMap<>(TopicDefaults.VALUES);
+    settings.putAll(topic.settings());
     // These name production's brokers.
     settings.keySet().removeIf(key -> key.endsWith(".replication.throttled.replicas"));
     settings.computeIfPresent(
         TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
         (_, count) -> Integer.toString(Math.min(Integer.parseInt(count), replicationFactor)));
-    if (cutAge.compareTo(MAX_IGNORED_CUT_AGE) > 0
+    settings.putAll(options.topicSettings());
+    if (!settings.containsKey(TopicConfig.RETENTION_MS_CONFIG)) {
+      settings.put(TopicConfig.RETENTION_MS_CONFIG, "-1");
+      warnings.add(
+          ("topic %s has retention.ms -1, because the release that took this cut did not store a"
+                  + " retention that the topic inherited from its broker; set production's value")
+              .formatted(name));
+    } else if (cutAge.compareTo(MAX_IGNORED_CUT_AGE) > 0
         && !options.topicSettings().containsKey(TopicConfig.RETENTION_MS_CONFIG)) {
       extendRetention(name, settings, cutAge).ifPresent(warnings::add);
     }
-    settings.putAll(options.topicSettings());
     int partitionCount =
         (int) state.partitions().stream().filter(each -> each.id().topic().equals(name)).count();
     return new RestoredTopic(name, partitionCount, (short) replicationFactor, settings, warnings);
@@ -90,32 +96,55 @@ record RestoredTopic(
     return new NewTopic(name, partitionCount, replicationFactor).configs(initialSettings);
   }
 
-  /** Returns the changes from {@link #LOAD_SETTINGS} to the final ones. */
+  /**
+   * Returns this topic with a {@code retention.bytes} that keeps a partition of {@code
+   * loadedBytes}. That can exceed production's size, because it has the records that compaction has
+   * removed there, and an abort record for each unused offset.
+   */
+  RestoredTopic withRetainedBytes(long loadedBytes) {
+    long limitBytes =
+        Long.parseLong(requireNonNull(settings.get(TopicConfig.RETENTION_BYTES_CONFIG)));
+    if (limitBytes < 0
+        || loadedBytes <= limitBytes
+        || !hasPolicy(settings, TopicConfig.CLEANUP_POLICY_DELETE)) {
+      return this;
+    }
+    // Until the cleaner has run, new records must not displace the only record of an old key.
+    long raisedBytes =
+        loadedBytes + (hasPolicy(settings, TopicConfig.CLEANUP_POLICY_COMPACT) ? limitBytes : 0);
+    Map<String, String> raised = new TreeMap<>(settings);
+    raised.put(TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(raisedBytes));
+    List<String> allWarnings = new ArrayList<>(warnings);
+    allWarnings.add(
+        ("retention.bytes of topic %s was raised from %d to %d, because a restored partition has %d"
+                + " bytes; lower it once the brokers have compacted or may delete those records")
+            .formatted(name, limitBytes, raisedBytes, loadedBytes));
+    return new RestoredTopic(name, partitionCount, replicationFactor, raised, allWarnings);
+  }
+
+  /** Returns the changes from {@link #LOAD_SETTINGS}, whose keys {@code settings} all has. */
   List<AlterConfigOp> listFinalChanges() {
     List<AlterConfigOp> changes = new ArrayList<>();
     settings.forEach(
         (key, value) ->
             changes.add(new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET)));
-    for (String key : LOAD_SETTINGS.keySet()) {
-      if (!settings.containsKey(key)) {
-        changes.add(new AlterConfigOp(new ConfigEntry(key, null), AlterConfigOp.OpType.DELETE));
-      }
-    }
     return changes;
+  }
+
+  private static boolean hasPolicy(Map<String, String> settings, String policy) {
+    return requireNonNull(settings.get(TopicConfig.CLEANUP_POLICY_CONFIG)).contains(policy);
   }
 
   /** Records keep their timestamps, so the brokers would delete those of an old cut at once. */
   private static Optional<String> extendRetention(
       String name, Map<String, String> settings, Duration cutAge) {
     long retentionMs =
-        Long.parseLong(
-            settings.getOrDefault(
-                TopicConfig.RETENTION_MS_CONFIG, Long.toString(DEFAULT_RETENTION_MS)));
-    String policy =
-        settings.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
+        Long.parseLong(requireNonNull(settings.get(TopicConfig.RETENTION_MS_CONFIG)));
     long extendedMs = retentionMs + cutAge.toMillis();
     // An overflow makes extendedMs negative.
-    if (retentionMs < 0 || extendedMs < 0 || !policy.contains(TopicConfig.CLEANUP_POLICY_DELETE)) {
+    if (retentionMs < 0
+        || extendedMs < 0
+        || !hasPolicy(settings, TopicConfig.CLEANUP_POLICY_DELETE)) {
       return Optional.empty();
     }
     settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(extendedMs));

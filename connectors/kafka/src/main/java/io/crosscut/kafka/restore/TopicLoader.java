@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.kafka.KafkaConfig;
 import io.crosscut.kafka.broker.ClientSettings;
 import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.restore.PartitionLoader.LoadedPartition;
 import io.crosscut.platform.Futures;
 import java.io.IOException;
 import java.util.HashMap;
@@ -20,21 +21,32 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 
 /** Creates one topic with its records, and then gives it its settings and its groups' offsets. */
 record TopicLoader(KafkaConfig destination, Admin admin, StagedCut cut) {
   private static final int MAX_CONCURRENT_PARTITIONS = 16;
 
-  /** Returns the id of the new topic. */
-  Uuid loadTopic(RestoredTopic topic) throws IOException {
-    Uuid topicId =
-        ClientSettings.awaitResult(
-            "create topic " + topic.name(),
-            admin
-                .createTopics(List.of(topic.toNewTopic(RestoredTopic.LOAD_SETTINGS)))
-                .topicId(topic.name()));
-    Map<String, Map<TopicPartition, OffsetAndMetadata>> offsetsByGroup =
-        loadPartitions(topic.name(), topicId);
+  /** Returns the id of the new, empty topic. */
+  Uuid createTopic(RestoredTopic topic) throws IOException {
+    return ClientSettings.awaitResult(
+        "create topic " + topic.name(),
+        admin
+            .createTopics(List.of(topic.toNewTopic(RestoredTopic.LOAD_SETTINGS)))
+            .topicId(topic.name()));
+  }
+
+  /** Returns the warnings for the operator. */
+  List<String> loadTopic(RestoredTopic planned, Uuid topicId) throws IOException {
+    Map<String, Map<TopicPartition, OffsetAndMetadata>> offsetsByGroup = new TreeMap<>();
+    long maxPartitionBytes = loadPartitions(planned.name(), topicId, offsetsByGroup);
+    RestoredTopic topic =
+        destination
+                .getRestoreOptions()
+                .topicSettings()
+                .containsKey(TopicConfig.RETENTION_BYTES_CONFIG)
+            ? planned
+            : planned.withRetainedBytes(maxPartitionBytes);
     var _ =
         ClientSettings.awaitResult(
             "change the settings of topic " + topic.name(),
@@ -51,24 +63,31 @@ record TopicLoader(KafkaConfig destination, Admin admin, StagedCut cut) {
               "set the offsets of group " + group.getKey(),
               admin.alterConsumerGroupOffsets(group.getKey(), group.getValue()).all());
     }
-    return topicId;
+    return topic.warnings();
   }
 
-  private Map<String, Map<TopicPartition, OffsetAndMetadata>> loadPartitions(
-      String topic, Uuid topicId) throws IOException {
+  /** Fills {@code offsetsByGroup}, and returns the bytes of the largest partition. */
+  private long loadPartitions(
+      String topic,
+      Uuid topicId,
+      Map<String, Map<TopicPartition, OffsetAndMetadata>> offsetsByGroup)
+      throws IOException {
     List<CutState.Partition> partitions = cut.getState().partitions();
-    Map<String, Map<TopicPartition, OffsetAndMetadata>> offsetsByGroup = new TreeMap<>();
+    long maxPartitionBytes = 0;
     try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_PARTITIONS)) {
       try {
-        Map<Integer, Future<Map<String, Long>>> loadsByStream = new TreeMap<>();
+        Map<Integer, Future<LoadedPartition>> loadsByStream = new TreeMap<>();
         IntStream.range(0, partitions.size())
             .filter(index -> partitions.get(index).id().topic().equals(topic))
             .forEach(
                 index ->
                     loadsByStream.put(index, executor.submit(() -> loadPartition(index, topicId))));
-        for (Map.Entry<Integer, Future<Map<String, Long>>> load : loadsByStream.entrySet()) {
+        for (Map.Entry<Integer, Future<LoadedPartition>> load : loadsByStream.entrySet()) {
           CutState.Partition partition = partitions.get(load.getKey());
-          Futures.awaitResult(load.getValue())
+          LoadedPartition loaded = Futures.awaitResult(load.getValue());
+          maxPartitionBytes = Math.max(maxPartitionBytes, loaded.byteCount());
+          loaded
+              .offsetsByGroup()
               .forEach(
                   (group, offset) ->
                       offsetsByGroup
@@ -84,10 +103,10 @@ record TopicLoader(KafkaConfig destination, Admin admin, StagedCut cut) {
         executor.shutdownNow();
       }
     }
-    return offsetsByGroup;
+    return maxPartitionBytes;
   }
 
-  private Map<String, Long> loadPartition(int streamIndex, Uuid topicId) throws IOException {
+  private LoadedPartition loadPartition(int streamIndex, Uuid topicId) throws IOException {
     CutState.Partition partition = cut.getState().partitions().get(streamIndex);
     try (PartitionAppender appender = new PartitionAppender(destination, partition.id(), topicId)) {
       return new PartitionLoader(
