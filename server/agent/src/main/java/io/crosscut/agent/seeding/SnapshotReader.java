@@ -1,6 +1,7 @@
 package io.crosscut.agent.seeding;
 
 import io.crosscut.agent.shipping.TransferBatch;
+import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Worker;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,14 +38,21 @@ public final class SnapshotReader {
   /** Records in the format of {@link RecordBatch}. */
   private record Records(byte[] bytes, boolean last) {}
 
+  /** Transfers, and the size of the records that they encode. */
+  private record EncodedBatch(TransferBatch batch, int recordBytes) {}
+
   private static final int MAX_READ_AHEAD_BATCHES = 16;
+
+  /** A read can exceed its target by one record of {@link RecordSink#MAX_RECORD_BYTES}. */
+  private static final long MAX_READ_AHEAD_BYTES = 16 << 20;
 
   private final Threads threads;
   private final SourceSnapshot snapshot;
   private final BaseEncoder encoder;
   private final Runnable batchListener;
   private final ByteWriter readBuffer = new ByteWriter();
-  private final Queue<TransferBatch> batches = new ConcurrentLinkedQueue<>();
+  private final Queue<EncodedBatch> batches = new ConcurrentLinkedQueue<>();
+  private final AtomicLong untakenBytes = new AtomicLong();
   private int runningBatchCount;
 
   private long takenPartNumber = 1;
@@ -89,9 +98,10 @@ public final class SnapshotReader {
       throw cause;
     }
     List<Transfer> transfers = new ArrayList<>();
-    for (TransferBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
-      transfers.addAll(batch.transfers());
-      takenPartNumber = batch.epoch();
+    for (EncodedBatch encoded = batches.poll(); encoded != null; encoded = batches.poll()) {
+      transfers.addAll(encoded.batch.transfers());
+      takenPartNumber = encoded.batch.epoch();
+      untakenBytes.addAndGet(-encoded.recordBytes);
     }
     return new TransferBatch(transfers, takenPartNumber, true);
   }
@@ -107,8 +117,10 @@ public final class SnapshotReader {
     readBuffer.clear();
     boolean last = false;
     try {
+      // The sizes of the earlier reads were unknown when this one was submitted.
       last =
           !readingEnded
+              && untakenBytes.get() < MAX_READ_AHEAD_BYTES
               && snapshot.readRecords(
                   Frames.TARGET_BYTES,
                   (streamIndex, bytes, offset, length) ->
@@ -119,6 +131,7 @@ public final class SnapshotReader {
     if (last || failure != null) {
       readingEnded = true;
     }
+    untakenBytes.addAndGet(readBuffer.getSize());
     return new Records(Arrays.copyOf(readBuffer.getArray(), readBuffer.getSize()), last);
   }
 
@@ -129,7 +142,9 @@ public final class SnapshotReader {
       encoder.finishBase(new DeltaManifest.BaseEnd(null));
     }
     return batches.add(
-        new TransferBatch(encoder.takeTransfers(), encoder.getPartNumber(), records.last()));
+        new EncodedBatch(
+            new TransferBatch(encoder.takeTransfers(), encoder.getPartNumber(), records.last()),
+            records.bytes().length));
   }
 
   private void finishBatch() {

@@ -51,6 +51,27 @@ class SnapshotReaderTest {
           () -> {});
   private int readCount;
   private int failingReadIndex = -1;
+  private int minRecordBytes;
+
+  @Test
+  void readsFewerLargeRecordsAheadAndLosesNone() throws IOException {
+    minRecordBytes = 7_500_000;
+    readAhead();
+    assertThat(readCount).isEqualTo(3);
+
+    minRecordBytes = 0;
+    long recordCount = 0;
+    for (int round = 0; round < RECORD_COUNT; round++) {
+      for (Transfer transfer : reader.takeBatch().transfers()) {
+        Frame frame = ((FrameTransfer) transfer).frame();
+        if (frame.set().kind() == FrameSetId.Kind.MANIFEST) {
+          recordCount += DeltaManifest.decode(frame).recordCount();
+        }
+      }
+      readAhead();
+    }
+    assertThat(recordCount).isEqualTo(RECORD_COUNT);
+  }
 
   @Test
   void readsABoundedAmountAheadAndEndsTheBaseOnce() throws IOException {
@@ -102,7 +123,10 @@ class SnapshotReaderTest {
       }
       ByteWriter record = new ByteWriter();
       new MutationWriter(record)
-          .append(readCount, ByteBuffer.allocate(1), ByteBuffer.allocate(maxBytes));
+          .append(
+              readCount,
+              ByteBuffer.allocate(1),
+              ByteBuffer.allocate(Math.max(maxBytes, minRecordBytes)));
       sink.acceptRecord(0, record.getArray(), 0, record.getSize());
       return readCount == RECORD_COUNT;
     }
