@@ -122,6 +122,7 @@ class KafkaSecurityTest {
             "60000",
             "max.message.bytes",
             "9000000");
+    commitOffset(cluster, topic, topic, 0);
 
     try (TestBackup backup = new TestBackup(directory, cluster, topic, "absent")) {
       assertThat(backup.callSource(backup.getSource()::inspectServer))
@@ -134,6 +135,7 @@ class KafkaSecurityTest {
               "WARNING retention.ms of topic T",
               "WARNING topic absent",
               "WARNING topic T",
+              "WARNING topic __consumer_offsets",
               "WARNING topic crosscut-commit-tokens");
     }
   }

@@ -387,14 +387,6 @@ class KafkaSourceTest {
   }
 
   @Test
-  void seedingThatCanMissATombstoneFails() throws Exception {
-    changeSetting(cluster, topic, "cleanup.policy", "compact");
-    changeSetting(cluster, topic, "delete.retention.ms", "0");
-
-    assertThatThrownBy(backup::seedSource).hasMessageContaining("delete.retention.ms of 0");
-  }
-
-  @Test
   void recreatedTopicAndAnotherClusterHaveDiverged() throws Exception {
     KafkaClients.deleteTopic(cluster, topic);
     cluster.createTopic(topic, 1, Map.of());

@@ -18,14 +18,17 @@ final class BatchCache {
   /** The log has no record from {@code fetchOffset} to the start of {@code batch}. */
   private record Entry(PartitionId partition, long fetchOffset, LogBatch batch) {}
 
-  private static final long MAX_BYTES = 64 << 20;
-
   /** The heap objects of an entry, which exceed the bytes of a small batch. */
   private static final int ENTRY_OVERHEAD_BYTES = 300;
 
   private final Map<PartitionId, NavigableMap<Long, Entry>> entriesByLastOffset = new HashMap<>();
   private final Deque<Entry> entriesByAge = new ArrayDeque<>();
+  private final long maxBytes;
   private long byteCount;
+
+  BatchCache(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   /** Adds the batches that a fetch at {@code fetchOffset} has returned. */
   void addBatches(PartitionId partition, long fetchOffset, List<LogBatch> batches) {
@@ -47,7 +50,7 @@ final class BatchCache {
 
   /** Call it before a fetch, so that the fetched batches stay until they have been read. */
   void evictOldest() {
-    while (byteCount > MAX_BYTES) {
+    while (byteCount > maxBytes) {
       Entry entry = entriesByAge.removeFirst();
       getEntries(entry.partition).remove(entry.batch.header().lastOffset(), entry);
       byteCount -= entry.batch.bytes().remaining() + ENTRY_OVERHEAD_BYTES;

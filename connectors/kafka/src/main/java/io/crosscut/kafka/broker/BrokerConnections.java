@@ -181,15 +181,15 @@ public final class BrokerConnections implements Closeable {
         /* metadataClusterCheckEnable= */ false);
   }
 
-  /** Concurrent calls with one deadline. */
+  /** Concurrent calls with one deadline, which a quota's pause postpones. */
   private final class Exchange {
     private final List<Call> calls;
     private final Duration timeout;
-    private final long startNanos = System.nanoTime();
     private final Set<Integer> unsentIndexes = new TreeSet<>();
     private final Set<Integer> pendingIndexes = new TreeSet<>();
     private final SortedMap<Integer, AbstractResponse> responses = new TreeMap<>();
     private final Map<Node, String> failures = new LinkedHashMap<>();
+    private long startNanos = System.nanoTime();
     private long checkedAtNanos = startNanos;
 
     Exchange(List<Call> calls, Duration timeout) {
@@ -273,6 +273,9 @@ public final class BrokerConnections implements Closeable {
                   Integer.MAX_VALUE,
                   response -> recordResponse(index, response)),
               nowMs);
+        } else if (client.throttleDelayMs(call.broker, nowMs) > 0) {
+          // The broker has asked for this pause, so it is no sign of a failure.
+          startNanos = System.nanoTime();
         }
       }
       client.poll(POLL_TIMEOUT_MS, Time.SYSTEM.milliseconds());

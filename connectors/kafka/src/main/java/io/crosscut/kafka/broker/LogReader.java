@@ -42,16 +42,27 @@ public final class LogReader {
   }
 
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Far exceeds a quota's window. A batch that is larger than the window's bytes never arrives. */
+  private static final Duration THROTTLING_TIMEOUT = Duration.ofMinutes(2);
+
   private static final int MAX_PARTITION_BYTES = 1 << 20;
 
   /** Shared by the concurrent fetches from all brokers. Each returns at least one batch. */
   private static final int MAX_FETCH_BYTES = 16 << 20;
 
   private final ClusterClient client;
-  private final BatchCache cache = new BatchCache();
+  private final BatchCache cache;
 
-  public LogReader(ClusterClient client) {
+  /** Keeps up to {@code cacheBytes} of batches beside those of the last fetch. */
+  public LogReader(ClusterClient client, long cacheBytes) {
     this.client = client;
+    cache = new BatchCache(cacheBytes);
+  }
+
+  /** Evicts what exceeds {@code cacheBytes}, even of the last fetch. */
+  public void trimCache() {
+    cache.evictOldest();
   }
 
   public void readAllBatches(List<LogScan> scans) throws IOException {
@@ -82,7 +93,7 @@ public final class LogReader {
       if (!fetchBatches(unfinished, MAX_FETCH_BYTES, new LogBounds())) {
         LogScan scan = unfinished.getFirst();
         throw new IOException(
-            "the leader of %s returns no record at offset %d; it is new, or a quota throttles this client"
+            "the leader of %s returns no record at offset %d, because it is new"
                 .formatted(scan.getPartition(), scan.getPrefix().endOffset()));
       }
     }
@@ -199,12 +210,7 @@ public final class LogReader {
                     FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 0, queries)
                         .setMaxBytes(Math.max(1, maxBytes / queriesByBroker.size())))));
     boolean canAdvance = false;
-    for (FetchResponse response :
-        client.getConnections().sendToAll(calls, FetchResponse.class, FETCH_TIMEOUT)) {
-      ClusterClient.requireSuccess(response.data().errorCode(), "fetch from", "a leader");
-      if (response.data().responses().isEmpty()) {
-        throw new IOException("a quota throttles the fetches of this client; raise it");
-      }
+    for (FetchResponse response : sendFetches(calls)) {
       for (FetchableTopicResponse topic : response.data().responses()) {
         Map<Integer, LogScan> topicScans = requireNonNull(scansByTopicId.get(topic.topicId()));
         for (PartitionData answer : topic.partitions()) {
@@ -220,16 +226,52 @@ public final class LogReader {
     return canAdvance;
   }
 
+  /**
+   * Repeats the calls that a quota has throttled, which a broker answers without any partition. The
+   * connection then waits for as long as the broker has asked (KIP-219).
+   */
+  private List<FetchResponse> sendFetches(List<Call> calls) throws IOException {
+    long startNanos = System.nanoTime();
+    List<FetchResponse> answered = new ArrayList<>();
+    List<Call> pending = calls;
+    while (!pending.isEmpty()) {
+      if (System.nanoTime() - startNanos > THROTTLING_TIMEOUT.toNanos()) {
+        throw new IOException(
+            "a quota has refused every fetch of this client for %d s; raise its consumer_byte_rate"
+                .formatted(THROTTLING_TIMEOUT.toSeconds()));
+      }
+      List<FetchResponse> responses =
+          client.getConnections().sendToAll(pending, FetchResponse.class, FETCH_TIMEOUT);
+      List<Call> throttled = new ArrayList<>();
+      for (int index = 0; index < responses.size(); index++) {
+        FetchResponse response = responses.get(index);
+        ClusterClient.requireSuccess(response.data().errorCode(), "fetch from", "a leader");
+        if (response.data().responses().isEmpty()) {
+          throttled.add(pending.get(index));
+        } else {
+          answered.add(response);
+        }
+      }
+      pending = throttled;
+    }
+    return answered;
+  }
+
   private boolean acceptAnswer(LogScan scan, PartitionData answer) throws IOException {
     PartitionId partition = scan.getPartition();
     long fetchOffset = scan.getPrefix().endOffset();
     if (answer.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
       long logStartOffset = client.readOffset(partition, ClusterClient.OffsetKind.LOG_START);
-      if (fetchOffset >= logStartOffset) {
+      if (fetchOffset < logStartOffset) {
+        scan.acceptLogStart(logStartOffset);
+        return true;
+      }
+      // A leader also gives this answer for a leader epoch that is newer than its own.
+      if (client.getLayout().getLeader(partition).epoch() < scan.getPrefix().leaderEpoch()
+          || fetchOffset > client.readOffset(partition, ClusterClient.OffsetKind.HIGH_WATERMARK)) {
         throw createDivergence(scan);
       }
-      scan.acceptLogStart(logStartOffset);
-      return true;
+      // The log has this offset. With tiered storage, a new leader cannot yet read every segment.
     }
     ClusterClient.requireSuccess(answer.errorCode(), "fetch", partition);
     if (FetchResponse.isDivergingEpoch(answer)) {

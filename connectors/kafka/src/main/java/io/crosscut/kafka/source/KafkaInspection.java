@@ -70,6 +70,14 @@ final class KafkaInspection {
       if (!topic.authorizedOperations().contains(AclOperation.READ)) {
         addPrivilegeFinding("Read", name);
       }
+      if (!isReplicated(topic)) {
+        findings.add(
+            new Finding(
+                Severity.WARNING,
+                "topic " + name,
+                "has a partition with one replica, so the loss of a broker stops all cuts",
+                "add replicas with kafka-reassign-partitions.sh"));
+      }
       if (!name.equals(PartitionId.OFFSETS_TOPIC)) {
         partitionCount += topic.partitions().size();
         if (topic.authorizedOperations().contains(AclOperation.DESCRIBE_CONFIGS)) {
@@ -150,14 +158,7 @@ final class KafkaInspection {
           "a batch can be too large to back up",
           MAX_BATCH_BYTES);
     }
-    if (topic.partitions().stream().anyMatch(partition -> partition.replicas().size() < 2)) {
-      findings.add(
-          new Finding(
-              Severity.WARNING,
-              "topic " + topic.name(),
-              "has a partition with one replica, so the loss of a broker stops all cuts",
-              "add replicas with kafka-reassign-partitions.sh"));
-    } else if (settings.getNumber(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG) < 2) {
+    if (isReplicated(topic) && settings.getNumber(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG) < 2) {
       addSettingFinding(
           Severity.WARNING,
           settings,
@@ -173,6 +174,10 @@ final class KafkaInspection {
     if (policy.contains(TopicConfig.CLEANUP_POLICY_DELETE)) {
       inspectBacklog(settings, TopicConfig.RETENTION_MS_CONFIG);
     }
+  }
+
+  private static boolean isReplicated(TopicDescription topic) {
+    return topic.partitions().stream().allMatch(partition -> partition.replicas().size() > 1);
   }
 
   private void inspectBacklog(TopicSettings settings, String key) {

@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 
 /** A source's connections to its cluster, with what it caches from them. Not thread-safe. */
 final class KafkaSession implements Closeable {
+  private static final long DEFAULT_CACHE_BYTES = 64 << 20;
   private static final Duration SETTINGS_MAX_AGE = Duration.ofSeconds(1);
 
   /** Lets a broker that has not yet applied a topic's creation catch up with the controller. */
@@ -36,9 +37,13 @@ final class KafkaSession implements Closeable {
   private boolean areLogsVerified;
 
   KafkaSession(Supplier<KafkaConfig> config) throws IOException {
+    this(config, DEFAULT_CACHE_BYTES);
+  }
+
+  KafkaSession(Supplier<KafkaConfig> config, long cacheBytes) throws IOException {
     this.config = config;
     client = new ClusterClient(config.get());
-    reader = new LogReader(client);
+    reader = new LogReader(client, cacheBytes);
     try {
       var _ = refreshLayout();
     } catch (IOException | RuntimeException e) {

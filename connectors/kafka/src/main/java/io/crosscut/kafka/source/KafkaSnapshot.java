@@ -15,16 +15,13 @@ import io.crosscut.kafka.cut.CutCodec;
 import io.crosscut.kafka.cut.CutRecords;
 import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.cut.LogPrefix;
-import io.crosscut.kafka.cut.PartitionId;
 import io.crosscut.platform.Futures;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
-import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +44,14 @@ final class KafkaSnapshot implements SourceSnapshot {
   private final CutRecords records = new CutRecords();
   private @Nullable KafkaSession session;
   private int streamIndex = -1;
-  private long streamStartNanos;
+  private @Nullable TombstoneCheck tombstoneCheck;
   private LogPrefix prefix = LogPrefix.createAt(0);
   private boolean isStreamFinished = true;
+
+  /** Above 0 while the stream is read again for its {@link TombstoneCheck}. */
+  private long recountEndOffset;
+
+  private long recountedRecords;
 
   KafkaSnapshot(Supplier<KafkaConfig> config, CutState state) throws IOException {
     this.config = config;
@@ -82,16 +84,31 @@ final class KafkaSnapshot implements SourceSnapshot {
         return true;
       }
       prefix = LogPrefix.createAt(getPartition().startOffset());
-      streamStartNanos = System.nanoTime();
+      tombstoneCheck = new TombstoneCheck(state, getPartition());
       if (prefix.endOffset() > 0) {
         records.writeTrim(sink, streamIndex, prefix.endOffset());
       }
     }
+    TombstoneCheck check = requireNonNull(tombstoneCheck);
+    if (recountEndOffset > 0) {
+      recountRecords(maxBytes, check);
+      return false;
+    }
+    long endOffset = getPartition().prefix().endOffset();
     List<LogBatch> batches = new ArrayList<>();
-    isStreamFinished = fetchWithRetries(maxBytes, batches);
-    requireUnexpiredTombstones();
+    boolean isAtEnd = fetchWithRetries(endOffset, maxBytes, batches);
     for (LogBatch batch : batches) {
+      check.addBatch(batch);
       records.writeBatch(sink, streamIndex, batch.header().lastOffset(), batch.bytes());
+    }
+    if (isAtEnd) {
+      recountEndOffset = check.finishRead(endOffset);
+    }
+    isStreamFinished = isAtEnd && recountEndOffset == 0;
+    if (recountEndOffset > 0) {
+      requireNonNull(session).getReader().trimCache();
+      prefix = LogPrefix.createAt(getPartition().startOffset());
+      recountedRecords = 0;
     }
     return false;
   }
@@ -104,19 +121,31 @@ final class KafkaSnapshot implements SourceSnapshot {
     }
   }
 
-  private boolean fetchWithRetries(int maxBytes, List<LogBatch> batches) throws IOException {
+  private void recountRecords(int maxBytes, TombstoneCheck check) throws IOException {
+    List<LogBatch> batches = new ArrayList<>();
+    isStreamFinished = fetchWithRetries(recountEndOffset, maxBytes, batches);
+    recountedRecords += batches.stream().mapToLong(LogBatch::countRecords).sum();
+    if (isStreamFinished) {
+      check.requireRecordCount(recountedRecords);
+      recountEndOffset = 0;
+    }
+  }
+
+  private boolean fetchWithRetries(long endOffset, int maxBytes, List<LogBatch> batches)
+      throws IOException {
     LogScan scan =
         new LogScan(
             getPartition().id(),
             prefix,
-            getPartition().prefix().endOffset(),
+            endOffset,
             LogScan.GapPolicy.SKIP,
             (batch, _) -> batches.add(batch));
     long startNanos = System.nanoTime();
     while (true) {
       try {
         if (session == null) {
-          session = new KafkaSession(config);
+          // A snapshot uses each batch once.
+          session = new KafkaSession(config, /* cacheBytes= */ 0);
         }
         session.requireSameCluster(state);
         boolean isFinished = session.getReader().readBatches(List.of(scan), maxBytes);
@@ -134,28 +163,6 @@ final class KafkaSnapshot implements SourceSnapshot {
         }
         Futures.sleepFor(RETRY_INTERVAL);
       }
-    }
-  }
-
-  /**
-   * Compaction removes a tombstone or an abort {@code delete.retention.ms} after the records that
-   * it cancels. A slower reader could have those records without it.
-   */
-  private void requireUnexpiredTombstones() throws IOException {
-    PartitionId partition = getPartition().id();
-    Map<String, String> settings = requireNonNull(state.topics().get(partition.topic())).settings();
-    long retentionMs =
-        Long.parseLong(
-            settings.getOrDefault(
-                TopicConfig.DELETE_RETENTION_MS_CONFIG,
-                Long.toString(Duration.ofDays(1).toMillis())));
-    if (settings
-            .getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")
-            .contains(TopicConfig.CLEANUP_POLICY_COMPACT)
-        && Duration.ofNanos(System.nanoTime() - streamStartNanos).toMillis() >= retentionMs) {
-      throw new IOException(
-          "seeding %s has taken longer than its delete.retention.ms of %d; raise that setting"
-              .formatted(partition, retentionMs));
     }
   }
 

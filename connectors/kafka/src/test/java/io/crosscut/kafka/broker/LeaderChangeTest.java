@@ -116,7 +116,8 @@ class LeaderChangeTest {
         callBrokers(
             () -> {
               var _ = client.refreshLayout(List.of(PARTITION.topic()));
-              return new LogReader(client).fetchBounds(Map.of(PARTITION, LogPrefix.createAt(99)));
+              return new LogReader(client, 0)
+                  .fetchBounds(Map.of(PARTITION, LogPrefix.createAt(99)));
             });
     assertThat(bounds.highWatermarks()).containsEntry(PARTITION, 100L);
   }
