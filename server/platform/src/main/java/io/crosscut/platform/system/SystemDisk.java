@@ -99,20 +99,14 @@ public final class SystemDisk implements Disk {
 
   @Override
   public Optional<Closeable> tryLock(Path file) throws IOException {
-    FileChannel channel = FileChannel.open(file, WRITE, CREATE);
-    try {
-      if (channel.tryLock() != null) {
-        return Optional.of(channel);
-      }
-    } catch (OverlappingFileLockException lockedByThisProcess) {
-      // Reported like a lock of another process, below.
-    }
-    channel.close();
-    return Optional.empty();
+    return ProcessLocks.tryLock(file);
   }
 
   @Override
   public void awaitUnlock(Path file, long timeoutNanos) throws IOException {
+    if (ProcessLocks.hasLock(file)) {
+      return;
+    }
     // close() returns only when the descriptor is closed, even if the timer has begun that. A later
     // close of it would release a lock that the caller has taken meanwhile.
     try (FileChannel channel = FileChannel.open(file, WRITE, CREATE)) {

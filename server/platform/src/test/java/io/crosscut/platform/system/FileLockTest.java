@@ -18,14 +18,7 @@ class FileLockTest {
   void awaitUnlockEndsAtTheTimeoutOrWithTheHolder(@TempDir Path directory) throws Exception {
     SystemDisk disk = new SystemDisk();
     Path file = directory.resolve("lock");
-    Process holder =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                Holder.class.getName(),
-                file.toString())
-            .start();
+    Process holder = startHolder(file);
     try {
       assertThat(holder.inputReader().readLine()).isEqualTo("locked");
 
@@ -47,6 +40,35 @@ class FileLockTest {
     } finally {
       holder.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  void testingItsOwnLockDoesNotReleaseIt(@TempDir Path directory) throws Exception {
+    SystemDisk disk = new SystemDisk();
+    Path file = directory.resolve("lock");
+    try (Closeable _ = disk.tryLock(file).orElseThrow()) {
+      assertThat(disk.tryLock(file)).isEmpty();
+      disk.awaitUnlock(file, MILLISECONDS.toNanos(1));
+
+      Process competitor = startHolder(file);
+      try {
+        assertThat(competitor.inputReader().readLine()).as("output of the competitor").isNull();
+        assertThat(competitor.errorReader().readAllAsString()).contains("NoSuchElementException");
+      } finally {
+        competitor.destroyForcibly().waitFor();
+      }
+    }
+    disk.tryLock(file).orElseThrow().close();
+  }
+
+  private static Process startHolder(Path file) throws IOException {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Holder.class.getName(),
+            file.toString())
+        .start();
   }
 
   /** Has the lock of the file in its argument until its input ends. */
