@@ -45,6 +45,22 @@ class ContinuityRecordTest {
   }
 
   @Test
+  void recordWithoutItsCompanionProvesNothing() throws IOException {
+    Path companion = DIRECTORY.resolve("markers");
+    disk.openForWriting(companion).close();
+    Platform direct =
+        new Platform(
+            platform.clock(), platform.loop(), platform.network(), disk, platform.random());
+    for (boolean hasCompanion : List.of(true, false)) {
+      try (ContinuityRecord record =
+          new ContinuityRecord(direct, "node", DIRECTORY, RECORDED_COUNTER, List.of(companion))) {
+        assertThat(record.isDiskCurrent()).isEqualTo(hasCompanion);
+      }
+      disk.delete(companion);
+    }
+  }
+
+  @Test
   void oldDirectoryStaysUnprovenWhenItsCounterPassesTheRecordedOne() throws IOException {
     assertThat(isProven(disk, RECORDED_COUNTER - 1)).isFalse();
 

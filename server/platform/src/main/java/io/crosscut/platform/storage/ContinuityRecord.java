@@ -72,7 +72,9 @@ public final class ContinuityRecord implements Closeable {
             "crosscut.continuity." + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
     // A record that this process cannot update would go on proving copies of the present state.
     Long provenToken =
-        disk.exists(recordPath) && tryOpenRecord() ? findProvenToken(storedCounter) : null;
+        disk.exists(recordPath) && tryOpenRecord() && companionPaths.stream().allMatch(disk::exists)
+            ? findProvenToken(storedCounter)
+            : null;
     if (provenToken == null && recordFile != null) {
       // The counter of an old directory can grow past the recorded one before the next start.
       recordFile.truncate(0);

@@ -70,7 +70,7 @@ public final class WitnessedMarkers {
         file.write(FORMAT.encodeHeader(), 0);
       }
     } catch (IOException e) {
-      logFailure(e);
+      discardFile(e);
     }
   }
 
@@ -81,7 +81,7 @@ public final class WitnessedMarkers {
 
   /** Writes the file again if it was deleted. The {@link ContinuityRecord} waits for that. */
   public void repairDeletedFile() {
-    if (file == null || disk.exists(path)) {
+    if (disk.exists(path)) {
       return;
     }
     ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(endOffset)).put(FORMAT.encodeHeader());
@@ -89,10 +89,12 @@ public final class WitnessedMarkers {
         (id, slot) -> content.position((int) slot.offset()).put(encodeSlot(id, slot.marker())));
     try {
       AtomicFiles.replace(disk, path, content.clear());
-      file.close();
+      if (file != null) {
+        file.close();
+      }
       file = disk.openForWriting(path);
     } catch (IOException e) {
-      logFailure(e);
+      discardFile(e);
     }
   }
 
@@ -125,7 +127,7 @@ public final class WitnessedMarkers {
         file.write(encodeSlot(id, newest), offset);
       }
     } catch (IOException e) {
-      logFailure(e);
+      discardFile(e);
     }
   }
 
@@ -164,12 +166,20 @@ public final class WitnessedMarkers {
         .clear();
   }
 
-  /** Full shared memory stops no node. */
-  private void logFailure(IOException cause) {
+  /**
+   * Full shared memory stops no node. Without the file, the {@link ContinuityRecord} proves
+   * nothing, so a restarted node gets the markers from its peers before it votes.
+   */
+  private void discardFile(IOException cause) {
+    try {
+      disk.delete(path);
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+    }
     if (!hasLoggedFailure) {
       hasLoggedFailure = true;
       LOGGER.warn(
-          "cannot write {} ({}); after a restart, this node knows only the markers that it stores",
+          "cannot write {} ({}); until that succeeds, a restart of this node needs both peers",
           path,
           cause.toString());
     }
