@@ -90,7 +90,8 @@ public record LossAlert(
                 Math.min(known.lastIntactEpoch, lastIntactEpoch),
                 Math.max(known.reportEpoch, reportEpoch),
                 detail,
-                LostProofs.mergeProofs(known.lostProofs, lostProofs)));
+                LostProofs.mergeProofs(
+                    known.lostProofs, lostProofs, LostProofs.MAX_ALERT_PROOF_COUNT)));
         return List.copyOf(merged);
       }
     }

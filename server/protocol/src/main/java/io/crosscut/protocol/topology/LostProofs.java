@@ -16,6 +16,12 @@ public final class LostProofs {
   /** Bounds a list at about 2 KiB. An evicted proof counts as a further loss. */
   static final int MAX_PROOF_COUNT = 64;
 
+  /**
+   * The bound for an alert. It exceeds the 256 lost runs that a service remembers, together with
+   * the standbys' lists. Those are reported until an alert has them, so each would evict another.
+   */
+  static final int MAX_ALERT_PROOF_COUNT = 512;
+
   private LostProofs() {}
 
   /**
@@ -35,6 +41,10 @@ public final class LostProofs {
 
   /** Returns {@code listed} with the further writes of {@code added}. Evicts the oldest proofs. */
   public static List<Proof> mergeProofs(List<Proof> listed, List<Proof> added) {
+    return mergeProofs(listed, added, MAX_PROOF_COUNT);
+  }
+
+  static List<Proof> mergeProofs(List<Proof> listed, List<Proof> added, int maxCount) {
     List<Proof> merged = new ArrayList<>(listed);
     for (Proof proof : added) {
       if (!containsWrites(merged, proof)) {
@@ -47,7 +57,7 @@ public final class LostProofs {
         merged.add(new Proof(proof.position(), proof.fingerprint(), proof.epoch(), savedEpoch, 0));
       }
     }
-    return List.copyOf(merged.subList(Math.max(0, merged.size() - MAX_PROOF_COUNT), merged.size()));
+    return List.copyOf(merged.subList(Math.max(0, merged.size() - maxCount), merged.size()));
   }
 
   /**

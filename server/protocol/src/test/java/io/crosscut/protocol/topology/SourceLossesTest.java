@@ -106,6 +106,19 @@ final class SourceLossesTest {
   }
 
   @Test
+  void oneAlertListsEveryLostRunThatAServiceRemembers() {
+    List<Proof> proofs =
+        LongStream.rangeClosed(1, 256)
+            .mapToObj(run -> new Proof(1, run * RUN, 300, 250, 0))
+            .toList();
+
+    proofs.forEach(this::raiseAlert);
+
+    assertThat(source.alerts()).hasSize(1);
+    assertThat(proofs).noneMatch(source::needsAlert);
+  }
+
+  @Test
   void missingDependencyAfterAReseedExtendsTheDivergence() {
     reportDivergence();
     reseedSource();
