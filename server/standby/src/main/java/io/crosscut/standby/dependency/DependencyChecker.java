@@ -10,6 +10,7 @@ import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.Watermark;
 import io.crosscut.protocol.topology.Generation;
@@ -26,8 +27,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +78,7 @@ public final class DependencyChecker {
   private final EventLoop loop;
   private final StoreWriter writer;
   private final ReadService readService;
+  private final GapReads gapReads;
   private final DependencyRouter router;
   private final Map<Long, CutCheck> checks = new HashMap<>();
   private TopologyVersion topologyVersion = Topology.NONE.getVersion();
@@ -101,6 +105,7 @@ public final class DependencyChecker {
     loop = platform.loop();
     this.writer = writer;
     this.readService = readService;
+    gapReads = new GapReads(loop, readService::readDependencies);
     router = new DependencyRouter(platform, config, hello, readService, this::claimCheckedCuts);
   }
 
@@ -128,6 +133,7 @@ public final class DependencyChecker {
     checkedCuts = checkedCuts.intersect(storedCuts);
     untrackedCuts = untrackedCuts.intersect(checkedCuts);
     checks.keySet().removeIf(epoch -> !storedCuts.contains(epoch));
+    gapReads.retainCuts(storedCuts);
     startEpochs.clear();
     storedCuts.listRanges().forEach(range -> startEpochs.add(range.first()));
     epochsAfterGaps.stream().filter(storedCuts::contains).forEach(startEpochs::add);
@@ -194,9 +200,7 @@ public final class DependencyChecker {
       check.isReading = true;
       long firstEpoch =
           startEpochs.contains(epoch) ? writer.getDurableState().getWatermark().epoch() + 1 : epoch;
-      readService.readDependencies(
-          firstEpoch,
-          epoch,
+      Consumer<Optional<Dependencies>> callback =
           dependencies -> {
             check.isReading = false;
             if (dependencies.isPresent() && check.equals(checks.get(epoch))) {
@@ -205,7 +209,13 @@ public final class DependencyChecker {
               continueCheck(epoch, check);
               claimCheckedCuts();
             }
-          });
+          };
+      if (firstEpoch < epoch) {
+        List<SequenceId> sequences = writer.getDurableState().view().listSequencesAt(epoch);
+        gapReads.readDependencies(firstEpoch, epoch, sequences, callback);
+      } else {
+        readService.readDependencies(firstEpoch, epoch, callback);
+      }
     }
   }
 
