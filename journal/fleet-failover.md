@@ -42,7 +42,7 @@ That left two ways to serve old data (KB364).
 - **A node keeps its port on any host of its region.** A placement then needs no allocation, and seed addresses stay valid.
 - **The host's process supervises its nodes.** With a systemd unit for each, it would need privileges to enable them, and the set of nodes changes with the placement.
   They are detached, so its crash does not stop production.
-- **The copy is verified when the host's process starts,** not at the promotion (rule 31). Damage after that is found by the store's checksums when it is read. A periodic check beside the
+- **The copy was verified only when the host's process started,** not at the promotion, until [KB2104](kb2104-damaged-host-copy.md). Damage after that is found by the store's checksums when it is read. A periodic check beside the
   follower is not built, because the verifier races with the deletion of blobs.
 - **The epoch key is in the placement,** because all services need the same one before they have a coordinator.
 - **A host connects as an operator of its own name.** A role that may only read and lease would be better, and is open.

@@ -53,7 +53,7 @@ public final class HostCopy implements Closeable {
     final Restorer restorer;
     final WarmCopyGuard guard;
 
-    /** The stored data is read once after opening, so that a promotion need not read it. */
+    /** False after following, which can last for months without reading the stored data. */
     boolean isVerified;
 
     OpenCopy(RestoreDirectory directory) throws IOException {
@@ -76,6 +76,7 @@ public final class HostCopy implements Closeable {
   public void followSources(Set<String> sourceNames, LongConsumer progressListener)
       throws IOException {
     OpenCopy opened = openCopy(/* finalTimeline= */ 0);
+    opened.isVerified = false;
     Follower.Listener listener =
         new Follower.Listener() {
           private long nextWarningNanos = System.nanoTime();
@@ -87,7 +88,6 @@ public final class HostCopy implements Closeable {
             if (reportedEpoch == 0) {
               LOGGER.info("following {} from cut {}", sourceNames, epoch);
             }
-            opened.isVerified = true;
             // A follower that cannot read the next cut makes no progress, unlike one that has none.
             if (epoch > reportedEpoch || !wasUnavailable) {
               progressListener.accept(epoch);
