@@ -229,7 +229,7 @@ public final class Bucket implements Closeable {
 
   /**
    * Passes {@code length} bytes of {@code version} from {@code offset} to {@code reader}, which
-   * must read all of them. The SDK checks a whole object against the checksum of its upload.
+   * must read all of them. A whole object is checked against the checksum of its upload.
    *
    * @throws SourceTrimmedException if the version has expired
    * @throws SourceDivergedException if the server has lost it

@@ -73,6 +73,8 @@ final class S3Clients {
                     .defaultsMode(DefaultsMode.STANDARD)
                     // Not every server accepts trailing checksums. Uploads send Content-MD5.
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                    // A chunked upload would sign a Content-Encoding, which is also the object's.
+                    .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
                     .httpClientBuilder(rawHeaderClient)
                     .overrideConfiguration(
                         overrides ->
@@ -81,6 +83,7 @@ final class S3Clients {
                                 .retryStrategy(AwsRetryStrategy.doNotRetry())
                                 .addExecutionInterceptor(new ListingOrder())
                                 .addExecutionInterceptor(new ExcludedPrefixes())
+                                .addExecutionInterceptor(new Crc64NvmeValidation())
                                 .addExecutionInterceptor(new RawHeaders.DefaultRemover()))
                     .build())
         .toList();

@@ -9,7 +9,6 @@ import io.crosscut.s3.cut.SourceConnection.UnversionedBucketException;
 import io.crosscut.s3.log.MarkerNode;
 import io.crosscut.s3.log.MarkerNode.Link;
 import io.crosscut.s3.log.MarkerNode.Listing;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -176,7 +175,7 @@ final class BucketLister implements AutoCloseable {
         Math.max(
             previous.listedSecond(),
             repeatUntilSuccess(connection::readServerSecond) - connection.config().getMaxUploadS());
-    LongSet unseenFingerprints = index.copyFingerprints();
+    UnseenVersions unseenVersions = index.copyVersions();
     StateDigest previousState = new StateDigest(previous.listedSecond());
     StateDigest state = new StateDigest(listedSecond);
     ObjectVersion newestVersion = null;
@@ -193,10 +192,13 @@ final class BucketLister implements AutoCloseable {
                 () -> unversionedWrites.precedesSnapshot(version.modifiedSecond()))) {
           throw unversionedWrites.describeWrite(version);
         }
-        unseenFingerprints.remove(version.computeFingerprint());
+        unseenVersions.recordListed(version);
         previousState.addVersion(version);
         state.addVersion(version);
-        newestVersion = ObjectVersion.selectNewer(newestVersion, version);
+        // A delete marker that hides nothing can expire at once, and so proves no loss.
+        if (!version.isDeleteMarker()) {
+          newestVersion = ObjectVersion.selectNewer(newestVersion, version);
+        }
         if (!index.isListed(version.modifiedSecond()) && !index.containsVersion(version)) {
           events.put(new VersionFound(version));
         }
@@ -208,11 +210,10 @@ final class BucketLister implements AutoCloseable {
                 .minusNanos(System.nanoTime() - startNanos));
       }
     }
-    if (!unseenFingerprints.isEmpty()) {
+    long lostCount = unseenVersions.countLost();
+    if (lostCount > 0) {
       throw describeDivergence(
-          previous,
-          "has lost %d recent versions that the backup has".formatted(unseenFingerprints.size()),
-          "");
+          previous, "has lost %d recent versions that the backup has".formatted(lostCount), "");
     }
     if (previous.digest() != 0 && previous.digest() != previousState.getDigest()) {
       throw describeDivergence(

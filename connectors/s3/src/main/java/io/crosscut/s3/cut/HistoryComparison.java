@@ -9,7 +9,6 @@ import io.crosscut.s3.log.MarkerNode.Entry;
 import io.crosscut.s3.log.MarkerNode.Link;
 import io.crosscut.s3.log.MarkerNode.Listing;
 import io.crosscut.s3.log.MarkerNode.Progress;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -70,7 +69,7 @@ public final class HistoryComparison {
         baseline,
         listing,
         versions -> versions.forEach(recentVersions::addVersion),
-        () -> new ListingPass(baseline, listing, recentVersions.copyFingerprints(), false));
+        () -> new ListingPass(baseline, listing, recentVersions.copyVersions(), false));
   }
 
   /** Visits the entries from {@code start} back to {@code listing}, and then runs {@code next}. */
@@ -104,7 +103,7 @@ public final class HistoryComparison {
   private final class ListingPass implements Step {
     private final Link baseline;
     private final Listing previous;
-    private final LongSet unseenFingerprints;
+    private final UnseenVersions unseenVersions;
     private final boolean isRepeated;
     private final StateDigest state;
     private final VersionListing listing =
@@ -113,10 +112,11 @@ public final class HistoryComparison {
     /** Such a write can have replaced a version of the digest, which is no loss. */
     private boolean hasUnversionedWrite;
 
-    ListingPass(Link baseline, Listing previous, LongSet unseenFingerprints, boolean isRepeated) {
+    ListingPass(
+        Link baseline, Listing previous, UnseenVersions unseenVersions, boolean isRepeated) {
       this.baseline = baseline;
       this.previous = previous;
-      this.unseenFingerprints = unseenFingerprints;
+      this.unseenVersions = unseenVersions;
       this.isRepeated = isRepeated;
       state = new StateDigest(previous.listedSecond());
     }
@@ -125,7 +125,7 @@ public final class HistoryComparison {
     public @Nullable Step runStep() throws IOException {
       if (!listing.isFinished()) {
         for (ObjectVersion version : listing.readPage()) {
-          unseenFingerprints.remove(version.computeFingerprint());
+          unseenVersions.recordListed(version);
           state.addVersion(version);
           hasUnversionedWrite |=
               version.hasNullId() && version.modifiedSecond() >= previous.listedSecond();
@@ -141,9 +141,9 @@ public final class HistoryComparison {
                       Instant.ofEpochSecond(previous.listedSecond())));
         }
         // A listing is not atomic, so one pass is not enough evidence to stop the backup.
-        return new ListingPass(baseline, previous, unseenFingerprints, true);
+        return new ListingPass(baseline, previous, unseenVersions, true);
       }
-      return unseenFingerprints.isEmpty()
+      return unseenVersions.countLost() == 0
           ? null
           : walkNodes(baseline, previous, this::verifyUnseenVersions, () -> null);
     }
@@ -159,7 +159,7 @@ public final class HistoryComparison {
         var _ =
             ParallelCalls.mapInParallel(
                 versions.stream()
-                    .filter(version -> unseenFingerprints.contains(version.computeFingerprint()))
+                    .filter(version -> unseenVersions.isLost(version.computeFingerprint()))
                     .toList(),
                 version -> {
                   connection.bucket().verifyVersion(version);

@@ -37,11 +37,14 @@ final class KeyResolver {
    *
    * @param entries at most one of them is not superseded
    * @param metadataTokens of each entry whose token no journal entry of the request has
+   * @param redundantMarkers the entries that are delete markers above no object. A lifecycle rule
+   *     can remove those at any age
    */
   record Resolution(
       List<Entry> entries,
       Map<ObjectVersion, DependencyToken> metadataTokens,
-      Set<String> missingIds) {}
+      Set<String> missingIds,
+      Set<ObjectVersion> redundantMarkers) {}
 
   private final Bucket bucket;
   private final VersionIndex index;
@@ -56,7 +59,11 @@ final class KeyResolver {
     this.index = index;
     this.request = request;
     resolution =
-        new Resolution(new ArrayList<>(), new HashMap<>(), new HashSet<>(request.versionIds()));
+        new Resolution(
+            new ArrayList<>(),
+            new HashMap<>(),
+            new HashSet<>(request.versionIds()),
+            new HashSet<>());
   }
 
   static Resolution resolveKey(
@@ -108,8 +115,13 @@ final class KeyResolver {
           if (!version.key().equals(request.key())) {
             return;
           }
-          visitVersion(version);
-          if (resolution.missingIds().isEmpty()) {
+          if (!version.isDeleteMarker()) {
+            resolution.redundantMarkers().clear();
+          }
+          if (!resolution.missingIds().isEmpty()) {
+            visitVersion(version);
+          }
+          if (resolution.missingIds().isEmpty() && resolution.redundantMarkers().isEmpty()) {
             return;
           }
         }
@@ -140,6 +152,9 @@ final class KeyResolver {
             || request.journaledIds().contains(version.versionId());
     if ((isState || isRequired) && isNew) {
       resolution.entries().add(new Entry(version, !isState));
+      if (version.isDeleteMarker()) {
+        resolution.redundantMarkers().add(version);
+      }
     }
   }
 }

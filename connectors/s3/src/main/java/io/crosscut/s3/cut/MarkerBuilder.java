@@ -317,7 +317,7 @@ public final class MarkerBuilder implements AutoCloseable {
       newestVersion = ObjectVersion.selectNewer(newestVersion, progress.newestVersion());
     }
     for (Entry entry : draft.getEntries()) {
-      if (!entry.isSuperseded()) {
+      if (draft.provesHistory(entry)) {
         newestVersion = ObjectVersion.selectNewer(newestVersion, entry.version());
       }
     }

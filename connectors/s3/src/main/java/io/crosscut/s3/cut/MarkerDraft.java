@@ -53,6 +53,7 @@ final class MarkerDraft {
   private final Set<String> listedKeys = new HashSet<>();
 
   private final List<Entry> entries = new ArrayList<>();
+  private final Set<ObjectVersion> redundantMarkers = new HashSet<>();
   private final DependencyAccumulator dependencies = new DependencyAccumulator();
   private int untrackedCount;
 
@@ -167,6 +168,7 @@ final class MarkerDraft {
       Request request = requestList.get(index);
       Resolution resolution = resolutions.get(index);
       entries.addAll(resolution.entries());
+      redundantMarkers.addAll(resolution.redundantMarkers());
       metadataTokens.putAll(resolution.metadataTokens());
       request.versionIds().stream()
           .filter(versionId -> !resolution.missingIds().contains(versionId))
@@ -191,6 +193,11 @@ final class MarkerDraft {
 
   List<Entry> getEntries() {
     return entries;
+  }
+
+  /** Returns whether the later absence of {@code entry} would show a loss. */
+  boolean provesHistory(Entry entry) {
+    return !entry.isSuperseded() && !redundantMarkers.contains(entry.version());
   }
 
   int getUntrackedCount() {

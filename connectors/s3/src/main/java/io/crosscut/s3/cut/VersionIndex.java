@@ -1,9 +1,11 @@
 package io.crosscut.s3.cut;
 
 import io.crosscut.s3.bucket.ObjectVersion;
+import io.crosscut.s3.cut.UnseenVersions.Deletion;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LongSummaryStatistics;
 
 /**
@@ -20,6 +22,7 @@ public final class VersionIndex {
   private static final int MAX_VERSION_COUNT = 3_000_000;
 
   private final Long2LongOpenHashMap secondsByFingerprint = new Long2LongOpenHashMap();
+  private final Long2ObjectMap<Deletion> deletionsByFingerprint = new Long2ObjectOpenHashMap<>();
   private final int maxVersionCount;
   private long listedSecond;
   private long uncertainSecond;
@@ -39,7 +42,11 @@ public final class VersionIndex {
       return;
     }
     secondsByFingerprint.put(version.computeFingerprint(), version.modifiedSecond());
-    if (secondsByFingerprint.size() >= maxVersionCount) {
+    if (version.isDeleteMarker()) {
+      deletionsByFingerprint.put(version.computeFingerprint(), Deletion.fromMarker(version));
+    }
+    // A deletion's record takes about as much memory as three more versions.
+    if (secondsByFingerprint.size() + 3L * deletionsByFingerprint.size() >= maxVersionCount) {
       LongSummaryStatistics seconds =
           secondsByFingerprint.values().longStream().summaryStatistics();
       evictBefore(seconds.getMin() + (seconds.getMax() - seconds.getMin()) / 2 + 1);
@@ -68,12 +75,15 @@ public final class VersionIndex {
     evictBefore(second);
   }
 
-  synchronized LongSet copyFingerprints() {
-    return new LongOpenHashSet(secondsByFingerprint.keySet());
+  synchronized UnseenVersions copyVersions() {
+    return new UnseenVersions(
+        new LongOpenHashSet(secondsByFingerprint.keySet()),
+        new Long2ObjectOpenHashMap<>(deletionsByFingerprint));
   }
 
   private void evictBefore(long second) {
     uncertainSecond = Math.max(uncertainSecond, second);
     secondsByFingerprint.values().removeIf((long modifiedSecond) -> modifiedSecond < second);
+    deletionsByFingerprint.values().removeIf(deletion -> deletion.modifiedSecond() < second);
   }
 }

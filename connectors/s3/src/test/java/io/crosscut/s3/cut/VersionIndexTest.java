@@ -14,7 +14,7 @@ class VersionIndexTest {
       index.addVersion(new ObjectVersion("key", "v" + second, second, 0, false));
     }
 
-    assertThat(index.copyFingerprints().size()).isBetween(1, 8);
+    assertThat(index.copyVersions().countLost()).isBetween(1L, 8L);
     for (int second = 10; second < 100; second++) {
       assertThat(index.containsVersion("key", "v" + second) || index.mayInclude(second)).isTrue();
       assertThat(index.isListed(second)).isFalse();
