@@ -1,4 +1,4 @@
-# KB2101, KB2102: a rebuild kept stale data, or aborted a committed transfer
+# KB2101 to KB2103: a rebuild kept stale data, aborted a committed transfer, or was not backed up
 
 **Found by** an independent tester of the [failover tools](promises-failover.md).
 
@@ -26,3 +26,15 @@ Exempting diverged sources keeps two lost databases from waiting for each other.
 **Test.** `SourceRebuildTest.transferThatAStoppedDatabaseHasCommittedIsCompleted`.
 
 **Cost.** Such a rebuild needs the coordinators and the other databases' agents. **Remainder, from reading.** A reseed of the other database in between hides the commit.
+
+## KB2103
+
+**Symptom.** Only the former service had failed, and the guide did not say to stop its agent. That agent stayed the writer, the new host's agent was refused as a copy, and fresh cuts lacked the rebuilt source's writes.
+
+**Cause.** The command counted a source as lost if its service had failed, whatever its agent did.
+
+**Fix.** It refuses a source that is not diverged while its agent reports, before it writes anything.
+
+**Test.** `SourceRebuildTest.agentOfAFailedServiceMustBeStoppedFirst`.
+
+**Remainder, from reading.** The agent of a diverged source may run, because that is the ordinary state on a host with a new disk. If it runs on another host than the rebuild, the new agent is still refused, and status says so.

@@ -15,6 +15,8 @@ import io.crosscut.platform.Role;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
+import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinConfig;
 import io.crosscut.standinclient.StandinClient;
@@ -25,8 +27,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Loses source hosts under load, and compares their rebuilds with the clients' record. */
 class SourceRebuildTest extends OperatorTestBase {
@@ -91,6 +95,86 @@ class SourceRebuildTest extends OperatorTestBase {
   }
 
   @Test
+  void agentOfAFailedServiceMustBeStoppedFirst() throws Exception {
+    startCluster();
+    writeAndSaveRow("saved");
+    cluster.killNodes(listNodesNamed(SOURCE));
+    waitUntil(
+        "status shows the failed service",
+        () -> !runCommand("status").parseJson().required("failed_processes").isEmpty());
+    ObjectNode tree = ConfigTrees.toTree(cluster.getConfig());
+    tree.withObject("/standin/0").put("data_directory", directory.resolve("new-host").toString());
+    Path configFile = cluster.getConfigFile().resolveSibling("new-host.toml");
+    ConfigFiles.write(new SystemDisk(), configFile, ConfigTrees.fromTree(tree));
+
+    Result refusal =
+        CrosscutProcess.runInProcess(
+            Stream.of(
+                "restore",
+                "--source",
+                SOURCE,
+                "--timeout=1s",
+                "--config",
+                configFile,
+                "--output",
+                directory.resolve("rebuild")));
+
+    assertThat(refusal.exitCode()).isEqualTo(2);
+    assertThat(refusal.errorOutput()).contains("stop its service and its agent");
+    assertThat(directory.resolve("new-host")).doesNotExist();
+  }
+
+  @Test
+  void dependentsOfWritesAfterAnEarlierRebuildAreListed() throws Exception {
+    createCluster(Map.of("settlement", 1), 100);
+    startStoppedNodes();
+    // The positions of the next log stay below that of this cut's marker.
+    String token = writeRow("large", new byte[100_000]);
+    long epoch =
+        runCommand("wait", "--timeout=3m", "--token=" + token)
+            .parseJson()
+            .required("epoch")
+            .asLong();
+    replaceDatabase();
+    waitUntil("the loss is acknowledged", () -> runCommand("acknowledge").exitCode() == 0);
+    try (StandinClient client =
+        new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()))) {
+      client.getDatabase().put("lost", new byte[1]).join();
+      client.getQueue().publish("settlement", 0, "dependent", new byte[1]).join();
+      runCommand("wait", "--timeout=3m", "--token=" + client.getCausalContext().exportToken())
+          .requireSuccess();
+    }
+
+    replaceDatabase("--cut=" + epoch);
+
+    assertThat(PaymentLoad.readListedKeys(directory.resolve("rebuild/dependents.jsonl")))
+        .containsExactly("dependent");
+    Path laterList = directory.resolve("later.jsonl");
+    runCommand("dependents", "--source", SOURCE, "--cut", epoch, "--output", laterList)
+        .requireSuccess();
+    assertThat(PaymentLoad.readListedKeys(laterList)).containsExactly("dependent");
+  }
+
+  /** Destroys the database's host, rebuilds it, and waits until a cut has the result. */
+  private void replaceDatabase(String... options) throws Exception {
+    List<LocalNode> host = listNodesNamed(SOURCE, AGENT);
+    cluster.killNodes(host);
+    for (LocalNode node : host) {
+      new SystemDisk().deleteRecursively(node.dataDirectory());
+    }
+    rebuildDatabase("3m", options).requireSuccess();
+    startStoppedNodes();
+    try (CatalogClient catalog = new CatalogClient(cluster.getConfig())) {
+      waitUntil(
+          "the newest cut is flagged",
+          () -> {
+            RestorableCuts cuts = catalog.readRestorableCuts();
+            return cuts.getCaveats(cuts.savedEpochs().getLast()).flagged();
+          });
+    }
+  }
+
+  @Test
   void transferThatAStoppedDatabaseHasCommittedIsCompleted() throws Exception {
     workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
     cluster =
@@ -133,15 +217,19 @@ class SourceRebuildTest extends OperatorTestBase {
     assertThat(CrosscutProcess.runDump(directory, dataDirectory)).contains("transfer/0");
   }
 
-  private Result rebuildDatabase(String timeout) {
+  private Result rebuildDatabase(String timeout, String... options) {
     return runCommand(
-        "restore",
-        "--source",
-        SOURCE,
-        "--timeout",
-        timeout,
-        "--output",
-        directory.resolve("rebuild"));
+        Stream.concat(
+                Stream.of(
+                    "restore",
+                    "--source",
+                    SOURCE,
+                    "--timeout",
+                    timeout,
+                    "--output",
+                    directory.resolve("rebuild")),
+                Stream.of(options))
+            .toArray());
   }
 
   private void loseAndRebuildSource(String source, boolean hasNewAddress) throws Exception {

@@ -2,7 +2,6 @@ package io.crosscut.restore.directory;
 
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.ClusterStatus;
-import io.crosscut.admin.ClusterStatus.FailedProcess;
 import io.crosscut.admin.ClusterStatus.SourceStatus;
 import io.crosscut.admin.Cut;
 import io.crosscut.admin.CutCaveats;
@@ -225,20 +224,20 @@ public record SourceRebuild(
             (needsBreak
                     ? "source '%s' is not diverged; start its empty replacement and its agent, and"
                         + " repeat this command once status shows 'diverged'"
-                    : "source '%s' is running and backed up; stop it first. For a copy beside"
-                        + " production, omit --source")
+                    : "source '%s' is being backed up; stop its service and its agent first. For a"
+                        + " copy beside production, omit --source")
                 .formatted(sourceName));
       }
       Futures.sleepFor(POLL_INTERVAL);
     }
   }
 
+  /**
+   * The agent of a failed service counts too: it would remain the writer, and refuse the new one.
+   */
   private boolean isServing(ClusterStatus status, SourceHistory history) {
     return status.nodes().stream()
-            .anyMatch(node -> node.name().equals(history.agent()) && node.isWorking())
-        && !status
-            .failedProcesses()
-            .contains(new FailedProcess(FailedProcess.Kind.SERVICE, sourceName));
+        .anyMatch(node -> node.name().equals(history.agent()) && node.isWorking());
   }
 
   /**
