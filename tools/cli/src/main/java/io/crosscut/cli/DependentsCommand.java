@@ -76,7 +76,13 @@ final class DependentsCommand extends ClusterCommand implements Callable<Integer
       EpochRange range =
           selectEpochRange(source, catalog.readRestorableCuts().flags(), restoredEpoch);
       WriteList list =
-          new DependentWrites(config, catalog, deltas.getReader(), source, range.restoredEpoch())
+          new DependentWrites(
+                  config,
+                  catalog,
+                  deltas.getReader(),
+                  source,
+                  range.restoredEpoch(),
+                  /* isLossPending= */ false)
               .writeFile(outputFile, range.lastEpoch());
       reportOption.printReport(list, WriteListText::formatDependents);
       return list.problems().isEmpty() ? Main.EXIT_SUCCESS : Main.EXIT_FAILURE;

@@ -150,7 +150,8 @@ public record SourceRebuild(
                   listener::printWarning)) {
         catalog.declareRead("rebuild", "source %s as of epoch %d".formatted(sourceName, epoch));
         DependentWrites dependents =
-            new DependentWrites(config, catalog, deltas.getReader(), history, epoch);
+            new DependentWrites(
+                config, catalog, deltas.getReader(), history, epoch, /* isLossPending= */ true);
         long byteCount = 0;
         if (support == null) {
           byteCount = loadServer(disk, catalog, deltas, request, endedAt);

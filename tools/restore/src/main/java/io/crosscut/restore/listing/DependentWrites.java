@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Lists the writes of other sources that can depend on what {@code lostSource} had after its marker
@@ -39,13 +40,16 @@ import java.util.stream.Collectors;
  * So a dependent write is in a delta that logs a lost dependency, or follows one: on the same
  * connection, or through a chain of writes. By rule 2 its epoch is at least that delta's, so the
  * list has every write from the first such epoch on.
+ *
+ * @param isLossPending the newest generation is lost too, although the topology may lack its break
  */
 public record DependentWrites(
     ClusterConfig config,
     CatalogClient catalog,
     DeltaReader reader,
     SourceHistory lostSource,
-    long restoredEpoch) {
+    long restoredEpoch,
+    boolean isLossPending) {
   private static final int MAX_CONCURRENT_READS = 64;
 
   private List<SourceHistory> listOtherSources() throws IOException {
@@ -157,19 +161,25 @@ public record DependentWrites(
             .markerEntry()
             .marker();
     long position = LogPosition.fromMarker(marker).offset();
-    // The proofs after the reseed name positions of the new log.
-    long lastLostEpoch =
-        lostSource.breaks().stream()
-            .filter(loss -> loss.generation() >= generation.firstEpoch())
-            .mapToLong(
-                loss ->
-                    lostSource.getEpochsOf(lostSource.getGenerationAt(loss.generation())).getLast())
-            .max()
-            .orElse(Topology.MAX_EPOCH);
+    // Each break starts a new log, whose positions are not comparable with the marker's.
+    List<Long> logEndEpochs =
+        Stream.concat(
+                lostSource.breaks().stream()
+                    .filter(loss -> loss.generation() >= generation.firstEpoch())
+                    .map(
+                        loss ->
+                            lostSource
+                                .getEpochsOf(lostSource.getGenerationAt(loss.generation()))
+                                .getLast()),
+                isLossPending ? Stream.of(Topology.MAX_EPOCH) : Stream.empty())
+            .toList();
+    long restoredLogEndEpoch = logEndEpochs.stream().min(Long::compare).orElse(Topology.MAX_EPOCH);
+    long lastLostEpoch = logEndEpochs.stream().max(Long::compare).orElse(Topology.MAX_EPOCH);
     return dependency ->
         dependency.source().equals(lostSource.getName())
             && dependency.proof().epoch() <= lastLostEpoch
-            && !dependency.proof().precedesCut(restoredEpoch, position);
+            && (dependency.proof().epoch() > restoredLogEndEpoch
+                || !dependency.proof().precedesCut(restoredEpoch, position));
   }
 
   private List<Dependency> readDependencies(SequenceId sequence, DeltaManifest manifest)
