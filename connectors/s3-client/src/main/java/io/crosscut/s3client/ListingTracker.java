@@ -1,5 +1,8 @@
 package io.crosscut.s3client;
 
+import static io.crosscut.s3client.VersionLookup.decodeKey;
+
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListObjectsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
@@ -26,47 +30,52 @@ final class ListingTracker {
         }
       };
 
+  /** The greatest key or common prefix of a truncated page. */
+  private record PageEnd(String key, boolean isPrefix) {}
+
   void recordPage(VersionLookup lookup, ListObjectsRequest request, ListObjectsResponse page) {
-    String lastKey = findLastKey(page.isTruncated(), page.contents(), page.commonPrefixes());
-    lookup.recordRange(
-        request.prefix(), request.marker(), createRangeTest(lastKey, page.commonPrefixes()));
+    PageEnd end =
+        findEnd(page.isTruncated(), page.contents(), page.commonPrefixes(), page.encodingType());
+    lookup.recordRange(request.prefix(), request.marker(), createRangeTest(end));
   }
 
   void recordPage(VersionLookup lookup, ListObjectsV2Request request, ListObjectsV2Response page) {
-    String lastKey = findLastKey(page.isTruncated(), page.contents(), page.commonPrefixes());
+    PageEnd end =
+        findEnd(page.isTruncated(), page.contents(), page.commonPrefixes(), page.encodingType());
     String startAfter = request.startAfter();
     synchronized (lastKeysByContinuation) {
       if (request.continuationToken() != null) {
         startAfter =
             lastKeysByContinuation.get(List.of(request.bucket(), request.continuationToken()));
       }
-      if (lastKey != null && page.nextContinuationToken() != null) {
+      if (end != null && page.nextContinuationToken() != null) {
         lastKeysByContinuation.put(
-            List.of(request.bucket(), page.nextContinuationToken()), lastKey);
+            List.of(request.bucket(), page.nextContinuationToken()), end.key());
       }
     }
-    lookup.recordRange(
-        request.prefix(), startAfter, createRangeTest(lastKey, page.commonPrefixes()));
+    lookup.recordRange(request.prefix(), startAfter, createRangeTest(end));
   }
 
-  /** Returns the greatest key or common prefix of a truncated page; null for the last page. */
-  private static @Nullable String findLastKey(
-      @Nullable Boolean isTruncated, List<S3Object> objects, List<CommonPrefix> prefixes) {
+  /** Returns null for the last page. */
+  private static @Nullable PageEnd findEnd(
+      @Nullable Boolean isTruncated,
+      List<S3Object> objects,
+      List<CommonPrefix> prefixes,
+      @Nullable EncodingType encoding) {
     return Boolean.TRUE.equals(isTruncated)
         ? Stream.concat(
-                objects.stream().map(S3Object::key), prefixes.stream().map(CommonPrefix::prefix))
-            .max(VersionLookup::compareKeys)
+                objects.stream().map(entry -> new PageEnd(decodeKey(entry.key(), encoding), false)),
+                prefixes.stream()
+                    .map(entry -> new PageEnd(decodeKey(entry.prefix(), encoding), true)))
+            .max(Comparator.comparing(PageEnd::key, VersionLookup::compareKeys))
             .orElse(null)
         : null;
   }
 
-  private static Predicate<String> createRangeTest(
-      @Nullable String lastKey, List<CommonPrefix> prefixes) {
-    if (lastKey == null) {
-      return key -> true;
-    }
-    boolean isPrefix = prefixes.stream().map(CommonPrefix::prefix).anyMatch(lastKey::equals);
+  private static Predicate<String> createRangeTest(@Nullable PageEnd end) {
     return key ->
-        VersionLookup.compareKeys(key, lastKey) <= 0 || (isPrefix && key.startsWith(lastKey));
+        end == null
+            || VersionLookup.compareKeys(key, end.key()) <= 0
+            || (end.isPrefix() && key.startsWith(end.key()));
   }
 }

@@ -60,7 +60,10 @@ public final class S3Tracker implements AutoCloseable {
       S3Client client =
           builder
               .overrideConfiguration(
-                  original.toBuilder().addExecutionInterceptor(interceptor).build())
+                  original.toBuilder()
+                      .addExecutionInterceptor(interceptor)
+                      .addExecutionInterceptor(new LookupInterceptor())
+                      .build())
               .build();
       interceptor.setClient(client);
       return client;

@@ -50,7 +50,7 @@ final class TrackingInterceptor implements ExecutionInterceptor {
   /**
    * One call of the application.
    *
-   * @param request as the application built it, before other interceptors
+   * @param request as the server gets it, after the application's interceptors
    */
   private record Call(S3Request request, DependencyContext context) {
     Optional<String> findField(String name) {
@@ -61,8 +61,11 @@ final class TrackingInterceptor implements ExecutionInterceptor {
   private record CopySource(DependencyRecorder recorder, String key, @Nullable String versionId) {}
 
   private static final ExecutionAttribute<Call> CALL = new ExecutionAttribute<>("CrosscutCall");
-  private static final ExecutionAttribute<DeleteObjectsResponse> DELETIONS =
-      new ExecutionAttribute<>("CrosscutDeletions");
+
+  /** The reply before the application's interceptors, which can change its keys. */
+  private static final ExecutionAttribute<SdkResponse> SERVER_REPLY =
+      new ExecutionAttribute<>("CrosscutServerReply");
+
   private static final ExecutionAttribute<Boolean> IS_SOURCE_RECORDED =
       new ExecutionAttribute<>("CrosscutIsSourceRecorded");
   private static final String VERSION_HEADER = "x-amz-version-id";
@@ -106,6 +109,10 @@ final class TrackingInterceptor implements ExecutionInterceptor {
   public SdkRequest modifyRequest(Context.ModifyRequest execution, ExecutionAttributes attributes) {
     SdkRequest request = execution.request();
     Call call = attributes.getAttribute(CALL);
+    if (call != null && request instanceof S3Request modified) {
+      call = new Call(modified, call.context());
+      attributes.putAttribute(CALL, call);
+    }
     DependencyRecorder recorder = findRecorder(call);
     if (recorder == null) {
       return request;
@@ -139,6 +146,7 @@ final class TrackingInterceptor implements ExecutionInterceptor {
   public SdkResponse modifyResponse(
       Context.ModifyResponse execution, ExecutionAttributes attributes) {
     SdkResponse response = execution.response();
+    attributes.putAttribute(SERVER_REPLY, response);
     Call call = attributes.getAttribute(CALL);
     DependencyRecorder recorder = findRecorder(call);
     if (recorder == null) {
@@ -153,7 +161,6 @@ final class TrackingInterceptor implements ExecutionInterceptor {
       return object.toBuilder().metadata(MetadataToken.removeToken(object.metadata())).build();
     }
     if (response instanceof DeleteObjectsResponse result) {
-      attributes.putAttribute(DELETIONS, result);
       return isQuiet((DeleteObjectsRequest) call.request())
           ? result.toBuilder().deleted(List.of()).build()
           : result;
@@ -171,7 +178,7 @@ final class TrackingInterceptor implements ExecutionInterceptor {
     if (call == null) {
       return;
     }
-    SdkResponse response = execution.response();
+    SdkResponse response = attributes.getAttribute(SERVER_REPLY);
     if (attributes.getAttribute(IS_SOURCE_RECORDED) == null) {
       recordCopySource(
           call, response.getValueForField("CopySourceVersionId", String.class).orElse(null));
@@ -190,8 +197,8 @@ final class TrackingInterceptor implements ExecutionInterceptor {
       if (!page.commonPrefixes().isEmpty()) {
         call.context().recordOmission();
       }
-    } else if (response instanceof DeleteObjectsResponse) {
-      recordDeletions(call, lookup, attributes.getAttribute(DELETIONS));
+    } else if (response instanceof DeleteObjectsResponse result) {
+      recordDeletions(call, lookup, result);
     } else if (!(response instanceof GetObjectAttributesResponse)) {
       recordReply(call, lookup, execution.httpResponse().firstMatchingHeader(VERSION_HEADER));
     }

@@ -1,17 +1,21 @@
 package io.crosscut.s3client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
@@ -39,6 +43,11 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
     return Arrays.compareUnsigned(left.getBytes(UTF_8), right.getBytes(UTF_8));
   }
 
+  /** The SDK decodes a reply's keys only after the wrapper has seen it. */
+  static String decodeKey(String key, @Nullable EncodingType encoding) {
+    return encoding == EncodingType.URL ? URLDecoder.decode(key, UTF_8) : key;
+  }
+
   static List<VersionReference> listReferences(ListObjectVersionsResponse page) {
     List<VersionReference> versions = new ArrayList<>();
     page.versions()
@@ -46,13 +55,17 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
             entry ->
                 versions.add(
                     VersionReference.createReference(
-                        entry.key(), entry.versionId(), entry.lastModified())));
+                        decodeKey(entry.key(), page.encodingType()),
+                        entry.versionId(),
+                        entry.lastModified())));
     page.deleteMarkers()
         .forEach(
             entry ->
                 versions.add(
                     VersionReference.createReference(
-                        entry.key(), entry.versionId(), entry.lastModified())));
+                        decodeKey(entry.key(), page.encodingType()),
+                        entry.versionId(),
+                        entry.lastModified())));
     return versions;
   }
 
@@ -109,7 +122,7 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
         startRequest(prefix).keyMarker(startAfter).maxKeys(PAGE_SIZE);
     try {
       for (int pageCount = 0; pageCount < MAX_PAGE_COUNT; pageCount++) {
-        ListObjectVersionsResponse page = client.listObjectVersions(request.build());
+        ListObjectVersionsResponse page = readPage(request);
         List<VersionReference> listed = listReferences(page);
         List<VersionReference> versions =
             listed.stream().filter(version -> isInRange.test(version.key())).toList();
@@ -117,7 +130,9 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
         if (!Boolean.TRUE.equals(page.isTruncated()) || versions.size() < listed.size()) {
           return;
         }
-        request.keyMarker(page.nextKeyMarker()).versionIdMarker(page.nextVersionIdMarker());
+        request
+            .keyMarker(decodeKey(page.nextKeyMarker(), page.encodingType()))
+            .versionIdMarker(page.nextVersionIdMarker());
       }
       recorder.context().recordOmission();
     } catch (SdkException e) {
@@ -142,8 +157,7 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
 
   private List<VersionReference> listRecentVersions(String key) {
     try {
-      ListObjectVersionsResponse page =
-          client.listObjectVersions(startRequest(key).maxKeys(RECENT_VERSION_COUNT).build());
+      ListObjectVersionsResponse page = readPage(startRequest(key).maxKeys(RECENT_VERSION_COUNT));
       return listReferences(page).stream().filter(version -> version.key().equals(key)).toList();
     } catch (S3Exception e) {
       if (e.awsErrorDetails() != null
@@ -159,7 +173,18 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
     return ListObjectVersionsRequest.builder()
         .bucket(recorder.names().bucket())
         .prefix(prefix)
-        .overrideConfiguration(createOverrides());
+        // XML cannot represent every character of a key.
+        .encodingType(EncodingType.URL);
+  }
+
+  private ListObjectVersionsResponse readPage(ListObjectVersionsRequest.Builder request) {
+    AtomicReference<ListObjectVersionsResponse> page = new AtomicReference<>();
+    request.overrideConfiguration(
+        createOverrides().toBuilder()
+            .putExecutionAttribute(LookupInterceptor.SERVER_PAGE, page)
+            .build());
+    client.listObjectVersions(request.build());
+    return requireNonNull(page.get());
   }
 
   private AwsRequestOverrideConfiguration createOverrides() {
