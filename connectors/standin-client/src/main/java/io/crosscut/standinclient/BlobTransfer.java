@@ -110,7 +110,7 @@ final class BlobTransfer {
             .join();
     Deque<CompletableFuture<?>> window = new ArrayDeque<>();
     byte[] buffer = new byte[CHUNK_BYTES];
-    for (int byteCount; (byteCount = input.read(buffer)) >= 0; ) {
+    for (int byteCount; (byteCount = readChunk(input, buffer)) >= 0; ) {
       checkNotCancelled();
       ByteBuffer chunk = ByteBuffer.wrap(buffer, 0, byteCount);
       window.add(
@@ -135,9 +135,16 @@ final class BlobTransfer {
     return blobId;
   }
 
+  /** The application can use its stream for another transfer once it has cancelled this one. */
+  private int readChunk(InputStream input, byte[] buffer) throws IOException {
+    checkNotCancelled();
+    return input.read(buffer);
+  }
+
   void downloadObject(StoredObject object, OutputStream output) throws IOException {
     UUID blobId = object.blobId();
     if (blobId == null) {
+      checkNotCancelled();
       output.write(object.contentOrSha256());
       return;
     }
@@ -162,6 +169,7 @@ final class BlobTransfer {
         } else {
           byte[] chunk = window.remove().join();
           digest.update(chunk);
+          checkNotCancelled();
           output.write(chunk);
         }
       }

@@ -127,6 +127,7 @@ public final class ObjectStoreClient {
 
   /**
    * Streams an object to {@code output}, on a thread of its own, and does not close {@code output}.
+   * No write starts after the result is cancelled, but one that is running can finish.
    *
    * @return the object's size; empty if it does not exist
    */
@@ -135,7 +136,10 @@ public final class ObjectStoreClient {
     new FrameWriter().writeKey(key); // Refuses an invalid key on the caller's thread.
     return startTransfer(
         result -> {
-          Optional<StoredObject> found = findObject(stream, key).join();
+          CompletableFuture<Optional<StoredObject>> lookup = findObject(stream, key);
+          CompletableFuture<?> unused =
+              result.whenComplete((value, failure) -> lookup.cancel(false));
+          Optional<StoredObject> found = lookup.join();
           if (found.isEmpty()) {
             return OptionalLong.empty();
           }

@@ -1,5 +1,6 @@
 package io.crosscut.standinclient;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -18,7 +19,9 @@ import io.crosscut.standinclient.wire.Operation;
 import io.crosscut.standinclient.wire.ProofFrame;
 import io.crosscut.standinclient.wire.Reply;
 import io.crosscut.standinclient.wire.Request;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -230,6 +233,43 @@ final class StandinClientTest {
         }
       }
     }
+  }
+
+  @Test
+  void cancelledDownloadWritesNothingAfterItsLookup() throws Exception {
+    CountDownLatch writes = new CountDownLatch(1);
+    OutputStream output =
+        new OutputStream() {
+          @Override
+          public void write(int value) {
+            writes.countDown();
+          }
+        };
+    try (StandinClient client = new StandinClient(extendDirectory("objects/0"))) {
+      CompletableFuture<?> cancelled = client.getObjectStore().download("key", output);
+      try (FrameSocket connection = acceptConnection()) {
+        answerHandshake(connection);
+        answerOpenStream(connection, Reply::startSuccess);
+        Request lookup = readRequest(connection);
+
+        cancelled.cancel(true);
+
+        answerWithInlineObject(connection, lookup);
+        ByteArrayOutputStream repeatedOutput = new ByteArrayOutputStream();
+        CompletableFuture<?> repeated = client.getObjectStore().download("key", repeatedOutput);
+        answerWithInlineObject(connection, readRequest(connection));
+        repeated.join();
+        assertThat(repeatedOutput.size()).isEqualTo(3);
+        assertThat(writes.await(200, MILLISECONDS)).as("write after the cancellation").isFalse();
+      }
+    }
+  }
+
+  private static void answerWithInlineObject(FrameSocket connection, Request lookup)
+      throws IOException {
+    FrameWriter object = Reply.startSuccess(lookup.sequence());
+    object.writeBoolean(true).writeBoolean(false).writeValue(new byte[3]);
+    connection.sendFrames(List.of(Reply.finishFrame(object, HybridTimestamp.ZERO)));
   }
 
   @Test
