@@ -77,13 +77,13 @@ class _ClientHooks:
         keys = _list_written_keys(model.name, request)
         if model.name == "CreateMultipartUpload":
             # The token is incomplete, because the parts can depend on more than the start does.
-            token = DependencyToken(recorder.context.get_token().dependencies, False)
+            token = DependencyToken(recorder.start_write().token.dependencies, False)
             params["Metadata"] = _add_token(request, token)
         elif model.name == "PutObject":
-            params["Metadata"] = _add_token(request, recorder.context.get_token())
+            params["Metadata"] = _add_token(request, recorder.start_write().token)
             if _METADATA_KEY not in params["Metadata"]:
                 recorder.record_intent(keys)
-                params["Metadata"] = _add_token(request, recorder.context.get_token())
+                params["Metadata"] = _add_token(request, recorder.start_write().token)
         elif keys:
             if "CopySource" in request:
                 params["CopySource"] = self._pin_copy_source(request)

@@ -10,6 +10,7 @@ from typing import Any
 
 from confluent_kafka import KafkaError, KafkaException, Message, Producer
 
+from crosscut.carried import WriteDestination
 from crosscut.context import DependencyContext, PendingWrite
 from crosscut.tokens import DependencyToken, Item, Position, compute_stream_id
 
@@ -126,6 +127,14 @@ class DependencyRecorder:
     context: DependencyContext
     journal: JournalPublisher
 
+    def start_write(self) -> PendingWrite:
+        """Return the token for a write to the bucket or its journal."""
+        journal_id = compute_stream_id("s3-journal", self.bucket)
+        stream_ids = (journal_id, compute_stream_id("s3", self.bucket))
+        return self.context.start_write(
+            WriteDestination(journal_id, lambda dependency: dependency.stream_id in stream_ids)
+        )
+
     def record_intent(self, keys: Sequence[str]) -> None:
         """Journal the token of a write that cannot carry it."""
         self.journal.await_position(self._publish_token(EntryKind.INTENT, keys))
@@ -134,7 +143,7 @@ class DependencyRecorder:
         """Journal acknowledged writes without waiting. Until then the context names them."""
         item_ids = _format_item_ids(versions)
         if len(item_ids) > _MAX_DEPENDENCY_COUNT:
-            self._record_in_journal(EntryKind.WRITE, self.context.get_token(), item_ids)
+            self._record_in_journal(EntryKind.WRITE, self.start_write().token, item_ids)
         elif item_ids:
             self._add_items(item_ids)
             self._publish_token(EntryKind.WRITE, item_ids)
@@ -161,7 +170,7 @@ class DependencyRecorder:
             self._add_items(item_ids)
 
     def _publish_token(self, kind: EntryKind, items: Sequence[str]) -> Future[Position | None]:
-        write = self.context.start_write()
+        write = self.start_write()
         return self.journal.publish_entries(self.bucket, kind, write.token, items, write)
 
     def _add_items(self, item_ids: list[str]) -> None:

@@ -5,7 +5,7 @@ import hashlib
 import io
 import re
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
 MAX_ENCODED_BYTES = 1 << 20
@@ -45,10 +45,15 @@ Dependency = Position | Item
 
 @dataclass(frozen=True)
 class DependencyToken:
-    """An immutable set of dependencies. A write with an incomplete one is untracked."""
+    """An immutable set of dependencies. A write with an incomplete one is untracked.
+
+    ``dependencies`` cover ``carried_dependencies`` if all of them are backed up. Only the token of
+    ``DependencyContext.get_token`` has any of those.
+    """
 
     dependencies: tuple[Dependency, ...] = ()
     is_complete: bool = True
+    carried_dependencies: tuple[Dependency, ...] = ()
 
     @classmethod
     def create_token(cls, dependencies: Iterable[Dependency], is_complete: bool = True) -> Self:
@@ -59,16 +64,24 @@ class DependencyToken:
         items = sorted(each for each in distinct if isinstance(each, Item))
         return cls((*highest.values(), *items), is_complete)
 
+    def add_carried(self, carried: Iterable[Dependency]) -> Self:
+        """Return a copy with those of ``carried`` that ``dependencies`` do not imply."""
+        combined = self.create_token((*self.dependencies, *carried)).dependencies
+        uncarried = set(self.dependencies)
+        additions = tuple(each for each in combined if each not in uncarried)
+        return replace(self, carried_dependencies=additions)
+
     @classmethod
-    def decode_text(cls, text: str) -> Self:
+    def decode_text(cls, text: str, separates_carried: bool = False) -> Self:
         """Read the result of ``encode_text``. Surrounding white space is ignored."""
         text = text.strip()
         if not re.fullmatch(r"[\w-]*", text, re.ASCII) or len(text) % 4 == 1:
             raise InvalidTokenError("it is not base64url")
-        return cls.decode_bytes(base64.urlsafe_b64decode(text + "=="))
+        return cls.decode_bytes(base64.urlsafe_b64decode(text + "=="), separates_carried)
 
     @classmethod
-    def decode_bytes(cls, encoded: bytes) -> Self:
+    def decode_bytes(cls, encoded: bytes, separates_carried: bool = False) -> Self:
+        """Carried dependencies become ordinary ones, unless ``separates_carried``."""
         if not _MIN_ENCODED_BYTES <= len(encoded) <= MAX_ENCODED_BYTES:
             raise InvalidTokenError(
                 f"it has {len(encoded)} bytes, not {_MIN_ENCODED_BYTES} to {MAX_ENCODED_BYTES}"
@@ -79,12 +92,28 @@ class DependencyToken:
             )
         if int.from_bytes(encoded[-4:]) != compute_crc32c(encoded[:-4]):
             raise InvalidTokenError("its checksum is wrong; it was cut off or changed")
-        return cls.create_token(_read_dependencies(encoded[1:-4]), encoded[0] == _COMPLETE_HEADER)
+        entries, is_complete = _read_dependencies(encoded[1:-4]), encoded[0] == _COMPLETE_HEADER
+        if not separates_carried:
+            return cls.create_token(entries, is_complete)
+        uncarried: list[Dependency] = []
+        carried_kind: type[Dependency] | None = None
+        for index, entry in enumerate(entries):
+            if entries[index + 1 : index + 2] == [entry]:
+                carried_kind = type(entry)
+            if type(entry) is not carried_kind:
+                uncarried.append(entry)
+        return cls.create_token(uncarried, is_complete).add_carried(entries)
 
     def encode_bytes(self) -> bytes:
+        # Among the positions, and among the items, a repeated entry starts the carried ones.
+        entries: list[Dependency] = []
+        for kind in (Position, Item):
+            carried = [each for each in self.carried_dependencies if isinstance(each, kind)]
+            entries += [each for each in self.dependencies if isinstance(each, kind)]
+            entries += carried[:1] + carried
         body = bytearray([_COMPLETE_HEADER if self.is_complete else _INCOMPLETE_HEADER])
-        body += _encode_varint(sum(isinstance(each, Position) for each in self.dependencies))
-        for dependency in self.dependencies:
+        body += _encode_varint(sum(isinstance(each, Position) for each in entries))
+        for dependency in entries:
             body += dependency.stream_id.to_bytes(8)
             if isinstance(dependency, Position):
                 body += _encode_varint(dependency.history) + _encode_varint(dependency.position)

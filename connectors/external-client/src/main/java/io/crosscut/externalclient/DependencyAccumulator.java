@@ -58,11 +58,17 @@ public final class DependencyAccumulator {
 
   /** Returns by how much adding {@code dependency} would raise {@link #getMaxEncodedBytes}. */
   int computeGrowthBytes(ExternalDependency dependency) {
-    if (dependency instanceof ItemDependency item) {
-      return items.contains(item) ? 0 : ITEM_HEADER_BYTES + item.itemId().getBytes(UTF_8).length;
-    }
-    return positionsByLog.containsKey(getLogId((PositionDependency) dependency))
-        ? 0
+    boolean isKnown =
+        dependency instanceof PositionDependency position
+            ? positionsByLog.containsKey(getLogId(position))
+            : items.contains(dependency);
+    return isKnown ? 0 : computeMaxBytes(dependency);
+  }
+
+  /** Returns an upper bound on the bytes that {@code dependency} takes in a token. */
+  static int computeMaxBytes(ExternalDependency dependency) {
+    return dependency instanceof ItemDependency item
+        ? ITEM_HEADER_BYTES + item.itemId().getBytes(UTF_8).length
         : POSITION_BYTES;
   }
 

@@ -11,8 +11,13 @@ import java.util.List;
  *
  * @param dependencies in canonical order, with only the highest position of each stream and history
  * @param isComplete false if a dependency is absent, which makes a write with this token untracked
+ * @param carriedDependencies those that {@code dependencies} cover if all of these are backed up.
+ *     Only the token of {@link DependencyContext#getToken} has any
  */
-public record DependencyToken(List<ExternalDependency> dependencies, boolean isComplete) {
+public record DependencyToken(
+    List<ExternalDependency> dependencies,
+    boolean isComplete,
+    List<ExternalDependency> carriedDependencies) {
   /** The token of a write that depends on nothing. Such a write is tracked. */
   public static final DependencyToken EMPTY = new DependencyToken(List.of(), true);
 
@@ -21,12 +26,18 @@ public record DependencyToken(List<ExternalDependency> dependencies, boolean isC
 
   /** Sorts {@code dependencies}, and removes those that another one implies. */
   public DependencyToken {
-    dependencies = List.copyOf(dependencies);
-    if (!DependencyAccumulator.isCanonical(dependencies)) {
-      DependencyAccumulator accumulator = new DependencyAccumulator();
-      dependencies.forEach(accumulator::addDependency);
-      dependencies = accumulator.listDependencies();
+    dependencies = sortDependencies(dependencies);
+    if (!carriedDependencies.isEmpty()) {
+      DependencyAccumulator uncarried = new DependencyAccumulator();
+      dependencies.forEach(uncarried::addDependency);
+      carriedDependencies =
+          carriedDependencies.stream().filter(each -> !uncarried.impliesDependency(each)).toList();
     }
+    carriedDependencies = sortDependencies(carriedDependencies);
+  }
+
+  public DependencyToken(List<ExternalDependency> dependencies, boolean isComplete) {
+    this(dependencies, isComplete, List.of());
   }
 
   /** Returns the complete token with {@code dependencies}. */
@@ -36,26 +47,44 @@ public record DependencyToken(List<ExternalDependency> dependencies, boolean isC
 
   /**
    * Reads the result of {@link #encodeBytes}, or throws {@link InvalidDependencyTokenException}.
+   * Carried dependencies become ordinary ones.
    */
   public static DependencyToken decodeBytes(byte[] bytes) {
-    return TokenCodec.decodeToken(bytes);
+    return TokenCodec.decodeToken(bytes, /* separatesCarried= */ false);
   }
 
   /**
    * Reads the result of {@link #encodeText}, or throws {@link InvalidDependencyTokenException}.
-   * Ignores surrounding white space.
+   * Ignores surrounding white space. Carried dependencies become ordinary ones.
    */
   public static DependencyToken decodeText(String text) {
+    return decodeBytes(decodeBase64(text));
+  }
+
+  /** Acts like {@link #decodeText}, but keeps the carried dependencies separate. */
+  static DependencyToken decodeExportedText(String text) {
+    return TokenCodec.decodeToken(decodeBase64(text), /* separatesCarried= */ true);
+  }
+
+  private static List<ExternalDependency> sortDependencies(List<ExternalDependency> dependencies) {
+    List<ExternalDependency> copy = List.copyOf(dependencies);
+    if (DependencyAccumulator.isCanonical(copy)) {
+      return copy;
+    }
+    DependencyAccumulator accumulator = new DependencyAccumulator();
+    copy.forEach(accumulator::addDependency);
+    return accumulator.listDependencies();
+  }
+
+  private static byte[] decodeBase64(String text) {
     if (text.length() > 2 * MAX_ENCODED_BYTES) {
       throw new InvalidDependencyTokenException("it has " + text.length() + " characters");
     }
-    byte[] bytes;
     try {
-      bytes = Base64.getUrlDecoder().decode(text.strip());
+      return Base64.getUrlDecoder().decode(text.strip());
     } catch (IllegalArgumentException e) {
       throw new InvalidDependencyTokenException("it is not base64url (" + e.getMessage() + ")");
     }
-    return decodeBytes(bytes);
   }
 
   public byte[] encodeBytes() {

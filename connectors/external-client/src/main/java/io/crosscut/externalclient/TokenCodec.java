@@ -26,9 +26,10 @@ final class TokenCodec {
   private TokenCodec() {}
 
   static byte[] encodeToken(DependencyToken token) {
+    List<ExternalDependency> entries = listEntries(token);
     int positionCount = 0;
     int maxBytes = 1 + MAX_VARINT_BYTES + Integer.BYTES;
-    for (ExternalDependency dependency : token.dependencies()) {
+    for (ExternalDependency dependency : entries) {
       maxBytes += Long.BYTES + 2 * MAX_VARINT_BYTES;
       if (dependency instanceof ItemDependency item) {
         maxBytes += MAX_BYTES_PER_CHAR * item.itemId().length();
@@ -39,7 +40,7 @@ final class TokenCodec {
     ByteBuffer output = ByteBuffer.allocate(maxBytes);
     output.put(token.isComplete() ? COMPLETE_HEADER : INCOMPLETE_HEADER);
     writeVarint(output, positionCount);
-    for (ExternalDependency dependency : token.dependencies()) {
+    for (ExternalDependency dependency : entries) {
       output.putLong(dependency.streamId());
       if (dependency instanceof PositionDependency position) {
         writeVarint(output, position.history());
@@ -54,7 +55,7 @@ final class TokenCodec {
     return Arrays.copyOf(output.array(), output.position());
   }
 
-  static DependencyToken decodeToken(byte[] bytes) {
+  static DependencyToken decodeToken(byte[] bytes, boolean separatesCarried) {
     if (bytes.length < MIN_ENCODED_BYTES || bytes.length > DependencyToken.MAX_ENCODED_BYTES) {
       throw new InvalidDependencyTokenException(
           "it has %d bytes, not %d to %d"
@@ -70,13 +71,49 @@ final class TokenCodec {
       throw new InvalidDependencyTokenException("its checksum is wrong; it was cut off or changed");
     }
     try {
-      return new DependencyToken(
-          readDependencies(ByteBuffer.wrap(bytes, 1, bodyLength - 1)), bytes[0] == COMPLETE_HEADER);
+      List<ExternalDependency> entries =
+          readDependencies(ByteBuffer.wrap(bytes, 1, bodyLength - 1));
+      boolean isComplete = bytes[0] == COMPLETE_HEADER;
+      return separatesCarried
+          ? separateCarried(entries, isComplete)
+          : new DependencyToken(entries, isComplete);
     } catch (BufferUnderflowException e) {
       throw new InvalidDependencyTokenException("it ends within a dependency");
     } catch (CharacterCodingException e) {
       throw new InvalidDependencyTokenException("an item id is not UTF-8");
     }
+  }
+
+  /**
+   * Among the positions, and among the items, a repeated entry starts the carried ones. A reader of
+   * an earlier release takes those for ordinary dependencies.
+   */
+  private static List<ExternalDependency> listEntries(DependencyToken token) {
+    if (token.carriedDependencies().isEmpty()) {
+      return token.dependencies();
+    }
+    List<ExternalDependency> entries = new ArrayList<>();
+    for (Class<?> kind : List.of(PositionDependency.class, ItemDependency.class)) {
+      token.dependencies().stream().filter(kind::isInstance).forEach(entries::add);
+      token.carriedDependencies().stream().filter(kind::isInstance).limit(1).forEach(entries::add);
+      token.carriedDependencies().stream().filter(kind::isInstance).forEach(entries::add);
+    }
+    return entries;
+  }
+
+  private static DependencyToken separateCarried(
+      List<ExternalDependency> entries, boolean isComplete) {
+    List<ExternalDependency> uncarried = new ArrayList<>();
+    List<ExternalDependency> carried = new ArrayList<>();
+    Class<?> carriedKind = Void.class;
+    for (int index = 0; index < entries.size(); index++) {
+      ExternalDependency entry = entries.get(index);
+      if (index + 1 < entries.size() && entry.equals(entries.get(index + 1))) {
+        carriedKind = entry.getClass();
+      }
+      (carriedKind.isInstance(entry) ? carried : uncarried).add(entry);
+    }
+    return new DependencyToken(uncarried, isComplete, carried);
   }
 
   private static List<ExternalDependency> readDependencies(ByteBuffer input)

@@ -17,7 +17,7 @@ public record WaitToken(DependencyToken token, Optional<Period> period) {
   public static WaitToken decodeText(String text) {
     String[] parts = text.strip().split("\\.", 3);
     if (parts.length == 1) {
-      return new WaitToken(DependencyToken.decodeText(text), Optional.empty());
+      return new WaitToken(DependencyToken.decodeExportedText(text), Optional.empty());
     }
     if (parts.length < 3 || !parts[1].matches("[0-9]{13}") || !parts[2].matches("[0-9]{13}")) {
       throw new InvalidDependencyTokenException("it lacks two times of 13 digits; it was cut off");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.externalclient.DependencyContext.PendingWrite;
 import io.crosscut.externalclient.DependencyContext.Scope;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,35 @@ class DependencyContextTest {
 
     context.startWrite().recordAcknowledgement(MESSAGE);
     assertThat(exportPeriod().startMs()).isGreaterThan(observedAtMs);
+  }
+
+  @Test
+  void waitTokenHasNoStartUntilAWriteHasCarriedItsImports() {
+    PendingWrite earlierWrite = context.startWrite();
+    context.importToken(DependencyToken.createToken(List.of(ROW)).encodeText());
+    earlierWrite.recordAcknowledgement(MESSAGE);
+    assertThat(exportPeriod().startMs()).isZero();
+
+    context.startWrite().recordAcknowledgement(MESSAGE);
+
+    assertThat(exportPeriod().startMs()).isPositive();
+  }
+
+  @Test
+  void provisionalOmissionEndsWithItsReadOrAWrite() {
+    Object read = new Object();
+    context.recordProvisionalOmission(read);
+    assertThat(context.getToken().isComplete()).isFalse();
+    context.withdrawOmission(read);
+    assertThat(context.getToken().isComplete()).isTrue();
+
+    context.recordProvisionalOmission(read);
+    PendingWrite earlierWrite = context.startWrite();
+    context.recordProvisionalOmission(read);
+    earlierWrite.recordAcknowledgement(ROW);
+    assertThat(context.getToken().isComplete()).isFalse();
+    context.startWrite().recordAcknowledgement(MESSAGE);
+    assertThat(context.getToken().isComplete()).isTrue();
   }
 
   private WaitToken.Period exportPeriod() {

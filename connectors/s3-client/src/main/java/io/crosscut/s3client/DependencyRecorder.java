@@ -5,6 +5,7 @@ import io.crosscut.externalclient.DependencyContext.PendingWrite;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.externalclient.WriteDestination;
 import io.crosscut.s3client.JournalEntry.Kind;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +20,12 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
   /** Returns the metadata of a single-request upload, with the context's token. */
   Map<String, String> addToken(String key, Map<String, String> metadata) {
     Map<String, String> result =
-        MetadataToken.addToken(names.bucket(), key, metadata, context.getToken());
+        MetadataToken.addToken(names.bucket(), key, metadata, startWrite().getToken());
     if (result.containsKey(MetadataToken.METADATA_KEY) || !recordIntent(List.of(key))) {
       return result;
     }
     // The intent's position has replaced the dependencies, so the token may fit now.
-    return MetadataToken.addToken(names.bucket(), key, metadata, context.getToken());
+    return MetadataToken.addToken(names.bucket(), key, metadata, startWrite().getToken());
   }
 
   /**
@@ -39,7 +40,7 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
   void recordWrites(List<VersionReference> versions) {
     List<String> itemIds = formatItemIds(versions);
     if (itemIds.size() > MAX_DEPENDENCY_COUNT) {
-      recordInJournal(Kind.WRITE, context.getToken(), itemIds);
+      recordInJournal(Kind.WRITE, startWrite().getToken(), itemIds);
     } else if (!itemIds.isEmpty()) {
       addItems(itemIds);
       publishToken(Kind.WRITE, itemIds);
@@ -71,7 +72,7 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
 
   /** Publishes the context's token, which the acknowledged position then replaces. */
   private CompletableFuture<Void> publishToken(Kind kind, List<String> items) {
-    PendingWrite write = context.startWrite();
+    PendingWrite write = startWrite();
     return publishEntries(kind, write.getToken(), items).thenAccept(write::recordAcknowledgement);
   }
 
@@ -86,6 +87,16 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
         : first.thenCombine(
             publishEntries(kind, token, items.subList(count, items.size())),
             (left, right) -> left.position() > right.position() ? left : right);
+  }
+
+  /** The journal is read only if the bucket is backed up. */
+  private PendingWrite startWrite() {
+    return context.startWrite(
+        new WriteDestination(
+            names.journalStreamId(),
+            dependency ->
+                dependency.streamId() == names.journalStreamId()
+                    || dependency.streamId() == names.objectStreamId()));
   }
 
   private void addItems(List<String> itemIds) {
