@@ -1,15 +1,18 @@
 """Tracks a synchronous psycopg connection. docs/reference/postgres.md specifies the SQL."""
 
 import re
+import threading
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import AbstractContextManager, closing, contextmanager
-from typing import Any, NoReturn, Self, cast
+from functools import partial
+from typing import Any, NoReturn, Self, TypeVar, cast
 
 import psycopg
 from psycopg import sql
-from psycopg.pq import ExecStatus, TransactionStatus
+from psycopg.pq import ExecStatus, PGnotify, TransactionStatus
 from psycopg.rows import Row
 
+from crosscut.carried import WriteDestination
 from crosscut.context import PendingWrite, get_current_context
 from crosscut.tokens import Position, compute_stream_id
 
@@ -36,12 +39,20 @@ _REPLICA_BIT = 1 << 30
 _COMMIT_BIT = 1 << 31
 _ASYNCHRONOUS_BIT = 1 << 32
 
+_Result = TypeVar("_Result")
+
 _KEYWORD = re.compile(r"(?:\s|\(|--[^\n]*+|/\*(?:(?!/\*|\*/).)*+\*/)*+([a-z]+)", re.I | re.S)
 _DATA_KEYWORDS = {"select", "insert", "update", "delete", "merge", "with", "values", "copy"}
 # These reveal no data. A query after one could take the transaction's snapshot too early.
-_SETUP_KEYWORDS = {"begin", "start", "set", "reset", "show", "lock", "savepoint", "rollback"}
+_SETUP_KEYWORDS = {"begin", "start", "set", "reset", "show", "lock", "listen", "unlisten"}
+_ROLLBACK_KEYWORDS = {"rollback", "abort"}
+_SAVEPOINT_KEYWORDS = {"savepoint", "release", "rollback to"}
+# These take no snapshot, so they reveal data only after a query of their transaction.
+_SNAPSHOTLESS_KEYWORDS = {"set constraints", "notify", "checkpoint", "fetch", "move"}
 # "" stands for several statements, and for one that is not recognized.
 _COMMITTING_KEYWORDS = {"commit", "end", "prepare", ""}
+_CONTROL_KEYWORDS = {"begin", "start", "commit", "end", "prepare", "call", "do"}
+_CONTROL_KEYWORDS |= _ROLLBACK_KEYWORDS | _SAVEPOINT_KEYWORDS
 
 
 class TrackedConnection(psycopg.Connection[Row]):
@@ -56,6 +67,27 @@ class TrackedConnection(psycopg.Connection[Row]):
         self._page_bytes, self._segment_bytes = int(identity[1]), int(identity[2])
         self._savepoint_names: list[str] = []
         self._are_savepoints_known = True
+        self._has_snapshot = False
+        # Keeps the statements of other threads out of the wrapper's sequences of round trips.
+        self._tracking_lock = threading.Lock()
+        self._destination = self._create_destination()
+        # A cancel request can end a commit's wait for its synchronous replica, with only a warning.
+        self._replication_skipped = replication_skipped = threading.Event()
+
+        def check_notice(notice: psycopg.errors.Diagnostic) -> None:
+            if notice.source_function == "SyncRepWaitForLSN":
+                replication_skipped.set()
+
+        self.add_notice_handler(check_notice)
+        dispatch_notification = self.pgconn.notify_handler
+
+        def record_notification(notification: PGnotify) -> None:
+            # The handlers run while the connection can run no query.
+            get_current_context().record_omission()
+            if dispatch_notification:
+                dispatch_notification(notification)
+
+        self.pgconn.notify_handler = record_notification
 
     def cursor(self, *args: Any, **kwargs: Any) -> Any:
         cursor = super().cursor(*args, **kwargs)
@@ -66,31 +98,40 @@ class TrackedConnection(psycopg.Connection[Row]):
         return cursor
 
     def commit(self) -> None:
-        if self.pgconn.transaction_status != TransactionStatus.INTRANS:
-            super().commit()
-            return
-        with self._track_commit() as store_token:
-            store_token(_CURRENT_ID)
-            super().commit()
+        with self._tracking_lock:
+            if self.pgconn.transaction_status != TransactionStatus.INTRANS:
+                super().commit()
+                return
+            with self._track_commit() as store_token:
+                store_token(_CURRENT_ID)
+                super().commit()
+
+    def rollback(self) -> None:
+        with self._tracking_lock:
+            super().rollback()
 
     @contextmanager
     def transaction(
         self, savepoint_name: str | None = None, force_rollback: bool = False
     ) -> Iterator[psycopg.Transaction]:
-        block = super().transaction(savepoint_name, force_rollback)
-        if self.pgconn.transaction_status != TransactionStatus.IDLE:
-            with block as transaction:
-                self._savepoint_names.append(transaction.savepoint_name or "")
-                try:
+        with self._tracking_lock:
+            block = super().transaction(savepoint_name, force_rollback)
+            if self.pgconn.transaction_status != TransactionStatus.IDLE:
+                with block as transaction:
+                    self._savepoint_names.append(transaction.savepoint_name or "")
+                    try:
+                        with self._release_lock():
+                            yield transaction
+                    finally:
+                        self._savepoint_names.pop()
+                return
+            self._are_savepoints_known = not savepoint_name
+            self._has_snapshot = False
+            with self._track_commit() as store_token, block as transaction:
+                with self._release_lock():
                     yield transaction
-                finally:
-                    self._savepoint_names.pop()
-            return
-        self._are_savepoints_known = not savepoint_name
-        with self._track_commit() as store_token, block as transaction:
-            yield transaction
-            if not force_rollback:
-                store_token(_CURRENT_ID)
+                if not force_rollback:
+                    store_token(_CURRENT_ID)
 
     def tpc_prepare(self) -> None:
         with self._track_statement("PREPARE TRANSACTION"):
@@ -110,19 +151,37 @@ class TrackedConnection(psycopg.Connection[Row]):
             "a TrackedConnection has no pipeline mode, because it reads a position after each reply"
         )
 
-    def _track_statement(self, query: Any) -> AbstractContextManager[object]:
-        if self.pgconn.transaction_status == TransactionStatus.IDLE:
-            self._are_savepoints_known = True
+    @contextmanager
+    def _release_lock(self) -> Iterator[None]:
+        self._tracking_lock.release()
+        try:
+            yield
+        finally:
+            self._tracking_lock.acquire()
+
+    @contextmanager
+    def _track_statement(self, query: Any) -> Iterator[None]:
         keyword = _read_keyword(query, self)
-        if keyword in ("savepoint", "release", ""):
-            self._are_savepoints_known = False
-        return self._run_statement(keyword)
+        with self._tracking_lock:
+            if self.pgconn.transaction_status == TransactionStatus.IDLE:
+                self._are_savepoints_known = True
+                self._has_snapshot = False
+            if keyword in ("savepoint", "release", ""):
+                self._are_savepoints_known = False
+            with self._run_statement(keyword):
+                yield
+            if keyword in _ROLLBACK_KEYWORDS or keyword in ("commit", "end"):
+                self._has_snapshot = False
 
     @contextmanager
     def _run_statement(self, keyword: str) -> Iterator[None]:
         status = self.pgconn.transaction_status
         is_autocommitting = self.autocommit and status == TransactionStatus.IDLE
-        if keyword in _SETUP_KEYWORDS or (status == TransactionStatus.INERROR and keyword):
+        if (
+            keyword in _SETUP_KEYWORDS | _ROLLBACK_KEYWORDS | _SAVEPOINT_KEYWORDS
+            or (keyword in _SNAPSHOTLESS_KEYWORDS and not (self._has_snapshot or is_autocommitting))
+            or (status == TransactionStatus.INERROR and keyword)
+        ):
             yield
         elif is_autocommitting and keyword in _DATA_KEYWORDS:
             with self._track_commit() as store_token:
@@ -135,10 +194,14 @@ class TrackedConnection(psycopg.Connection[Row]):
                     if self._is_in_transaction():
                         self._execute_sql("ROLLBACK")
         else:
+            self._has_snapshot = True
             with self._track_commit() as store_token:
                 if is_autocommitting or keyword in _COMMITTING_KEYWORDS:
                     store_token(f"COALESCE({_CURRENT_ID}, {_NO_ID})")
                 yield
+            if keyword in ("commit", "end") and self._is_in_transaction():
+                # The position's query has taken the snapshot of the empty chained transaction.
+                self._execute_sql("ROLLBACK AND CHAIN")
 
     @contextmanager
     def _track_commit(self) -> Iterator[Callable[[str], None]]:
@@ -150,7 +213,7 @@ class TrackedConnection(psycopg.Connection[Row]):
             nonlocal stored_write, history_bits
             if self.pgconn.transaction_status == TransactionStatus.INERROR:
                 return
-            write = get_current_context().start_write()
+            write = get_current_context().start_write(self._destination)
             # Outside a transaction block, the message commits by itself.
             if row := self._execute_sql(
                 f"SELECT pg_catalog.pg_logical_emit_message({not self._is_in_transaction()},"
@@ -166,16 +229,23 @@ class TrackedConnection(psycopg.Connection[Row]):
                     # Only a plain commit follows, which reveals nothing after its record.
                     history_bits = _COMMIT_BIT
 
+        self._replication_skipped.clear()
         try:
             yield store_token
         except BaseException:
             self._record_position(None, 0)
             raise
+        if self._replication_skipped.is_set():
+            history_bits = _ASYNCHRONOUS_BIT
         if self.pgconn.transaction_status == TransactionStatus.INTRANS:
             # A failure aborts the transaction, so the application gets it instead of the result.
             get_current_context().add_dependency(self._read_position(history_bits & ~_COMMIT_BIT))
         else:
             self._record_position(stored_write, history_bits)
+
+    def _record_fetch(self) -> None:
+        with self._tracking_lock:
+            self._record_position(None, 0)
 
     def _record_position(self, stored_write: PendingWrite | None, history_bits: int) -> None:
         """Never raise, because the statement has already committed or failed."""
@@ -197,15 +267,14 @@ class TrackedConnection(psycopg.Connection[Row]):
             return
         if self._savepoint_names:
             name = sql.Identifier(self._savepoint_names[-1]).as_string(self)
-            rollback, restart = f"ROLLBACK TO {name}", ""
+            self._execute_sql(f"ROLLBACK TO {name}")
         else:
-            rollback, restart = "ROLLBACK", "BEGIN;"
-        self._execute_sql(rollback)
+            self._execute_sql("ROLLBACK AND CHAIN")
         try:
             get_current_context().add_dependency(self._read_position(0))
         finally:
             with self.lock:
-                self.pgconn.exec_((restart + _FAILING_QUERY).encode())
+                self.pgconn.exec_(_FAILING_QUERY.encode())
 
     def _read_position(self, history_bits: int) -> Position:
         row = self._execute_sql(_POSITION_QUERY)
@@ -225,6 +294,18 @@ class TrackedConnection(psycopg.Connection[Row]):
         history = int(run_id) << 33 | history_bits | int(segment_name[:8], 16)
         return Position(self._stream_id, history, lsn)
 
+    def _create_destination(self) -> WriteDestination:
+        """Clones share a stream id, and only some may be backed up, so a destination is one run."""
+        stream_id, run_id = self._stream_id, self._read_position(0).history >> 33
+        return WriteDestination(
+            compute_stream_id("postgres-run", str(stream_id), str(run_id)),
+            lambda dependency: (
+                isinstance(dependency, Position)
+                and dependency.stream_id == stream_id
+                and dependency.history >> 33 == run_id
+            ),
+        )
+
     def _is_in_transaction(self) -> bool:
         status = self.pgconn.transaction_status
         return status in (TransactionStatus.INTRANS, TransactionStatus.INERROR)
@@ -233,6 +314,10 @@ class TrackedConnection(psycopg.Connection[Row]):
         """Return the first row, if any. Unlike a cursor, this starts no transaction."""
         with self.lock:
             result = self.pgconn.exec_(query.encode(self.info.encoding))
+            # psycopg dispatches only the notifications that arrive during its own calls.
+            while notification := self.pgconn.notifies():
+                if self.pgconn.notify_handler:
+                    self.pgconn.notify_handler(notification)
         if result.status not in (ExecStatus.COMMAND_OK, ExecStatus.TUPLES_OK):
             raise psycopg.errors.error_from_result(result, self.info.encoding)
         columns = range(result.nfields if result.ntuples else 0)
@@ -253,47 +338,108 @@ class TrackedCursor(psycopg.Cursor[Row]):
     def stream(self, query: Any, *args: Any, **kwargs: Any) -> Iterator[Row]:
         # The generator holds the connection's lock until it is closed.
         rows = cast(Generator[Row, None, None], super().stream(query, *args, **kwargs))
-        with _track_statement(self.connection, query), closing(rows):
-            # The application sees rows while the connection can run no other query.
+        with _track_streamed_rows(self.connection, query) as record_rows, closing(rows):
             for row in rows:
-                get_current_context().record_omission()
+                record_rows()
                 yield row
 
     @contextmanager
     def copy(self, statement: Any, *args: Any, **kwargs: Any) -> Iterator[psycopg.Copy]:
         with (
-            _track_statement(self.connection, statement),
+            _track_streamed_rows(self.connection, statement) as record_rows,
             super().copy(statement, *args, **kwargs) as copy,
         ):
             if self.pgresult and self.pgresult.status != ExecStatus.COPY_IN:
-                get_current_context().record_omission()
+                record_rows()
             yield copy
 
 
 class TrackedServerCursor(psycopg.ServerCursor[Row]):
-    """A named cursor. Its rows are those of the snapshot that its DECLARE has taken."""
+    """A named cursor. Row locks and volatile functions let each fetch reveal later commits."""
 
     def execute(self, query: Any, *args: Any, **kwargs: Any) -> Self:
         with _track_statement(self.connection, "SELECT"):
             return super().execute(query, *args, **kwargs)
 
+    def fetchone(self) -> Row | None:
+        return self._run_fetch(super().fetchone)
+
+    def fetchmany(self, size: int = 0) -> list[Row]:
+        return self._run_fetch(partial(super().fetchmany, size))
+
+    def fetchall(self) -> list[Row]:
+        return self._run_fetch(super().fetchall)
+
+    def __next__(self) -> Row:
+        return self._run_fetch(super().__next__)
+
+    def scroll(self, value: int, mode: str = "relative") -> None:
+        self._run_fetch(partial(super().scroll, value, mode))
+        _require_tracked(self.connection)._record_fetch()
+
+    def _run_fetch(self, fetch: Callable[[], _Result]) -> _Result:
+        previous_result = self.pgresult
+        has_failed = False
+        try:
+            return fetch()
+        except psycopg.DatabaseError:
+            has_failed = True
+            raise
+        finally:
+            # An iteration fetches many rows at once.
+            if has_failed or self.pgresult is not previous_result:
+                _require_tracked(self.connection)._record_fetch()
+
+
+def _require_tracked(connection: psycopg.Connection[Any]) -> TrackedConnection[Any]:
+    if not isinstance(connection, TrackedConnection):
+        raise psycopg.ProgrammingError("a tracked cursor needs a TrackedConnection")
+    return connection
+
 
 def _track_statement(
     connection: psycopg.Connection[Any], query: Any
 ) -> AbstractContextManager[object]:
-    if not isinstance(connection, TrackedConnection):
-        raise psycopg.ProgrammingError("a tracked cursor needs a TrackedConnection")
-    return connection._track_statement(query)
+    return _require_tracked(connection)._track_statement(query)
+
+
+@contextmanager
+def _track_streamed_rows(
+    connection: psycopg.Connection[Any], query: Any
+) -> Iterator[Callable[[], None]]:
+    """The application sees the rows while the connection can run no query for their position."""
+    read = object()
+    try:
+        with _track_statement(connection, query):
+            yield lambda: get_current_context().record_provisional_omission(read)
+    finally:
+        get_current_context().withdraw_omission(read)
 
 
 def _read_keyword(query: Any, connection: psycopg.Connection[Any]) -> str:
-    """Return the first word in lower case, or "" if ``query`` can have several statements."""
+    """Return a keyword for the effect of ``query``, or "" if it can control the transaction."""
     if isinstance(query, bytes):
         text = query.decode(connection.info.encoding)
     else:
         text = query if isinstance(query, str) else sql.as_string(query, connection)
+    # A semicolon in a string only adds parts, so every statement starts one.
+    keywords = [_read_first_keyword(part) for part in text.rstrip("; \t\r\n").split(";")]
+    if len(keywords) == 1 or _SETUP_KEYWORDS.issuperset(keywords):
+        return keywords[0]
+    has_comment = "--" in text or "/*" in text
+    if keywords[0] in _DATA_KEYWORDS and _CONTROL_KEYWORDS.isdisjoint(keywords) and not has_comment:
+        return keywords[0]
+    return ""
+
+
+def _read_first_keyword(text: str) -> str:
     match = _KEYWORD.match(text)
-    # SET CONSTRAINTS runs the deferred checks, whose errors reveal data.
-    if not match or ";" in text.rstrip("; \t\r\n") or re.match(r"(?i)\s*set\s+constraints", text):
+    if not match:
         return ""
-    return match[1].lower()
+    keyword = match[1].lower()
+    second = _KEYWORD.match(text, match.end())
+    if keyword == "set" and second and second[1].lower() == "constraints":
+        return "set constraints"
+    if keyword == "rollback" and re.search(r"(?i)\bto\b", text[match.end() :]):
+        return "rollback to"
+    return keyword

@@ -19,6 +19,7 @@ import org.postgresql.core.TransactionState;
 import org.postgresql.core.Tuple;
 import org.postgresql.jdbc.PgConnection;
 import org.postgresql.jdbc.PreferQueryMode;
+import org.postgresql.util.PSQLWarning;
 
 /**
  * Runs the wrapper's own statements. It uses the driver's executor, because JDBC neither shows the
@@ -57,6 +58,16 @@ final class DriverSession {
 
     boolean hasCommitted() {
       return hasCommitted;
+    }
+
+    /** Returns whether a cancel request has ended the COMMIT's wait for a synchronous replica. */
+    boolean hasSkippedReplication() {
+      return warnings.stream()
+          .anyMatch(
+              warning ->
+                  warning instanceof PSQLWarning serverWarning
+                      && "SyncRepWaitForLSN"
+                          .equals(serverWarning.getServerErrorMessage().getRoutine()));
     }
 
     int getRowCount() {

@@ -28,13 +28,19 @@ abstract class JdbcProxy<T> implements InvocationHandler {
       String methodName, Object[] arguments, TransactionTracker.Operation forward)
       throws SQLException;
 
+  /** Returns the result of {@code unwrap(type)}, which has yielded {@code object}. */
+  @Nullable Object wrapDriverObject(Class<?> type, @Nullable Object object) {
+    tracker.recordOmission();
+    return object;
+  }
+
   final T getProxy() {
     return proxy;
   }
 
   @Override
   @SuppressWarnings("ReferenceEquality") // A proxy equals only itself, as the driver's objects do.
-  public final @Nullable Object invoke(Object self, Method method, Object @Nullable [] nullable)
+  public @Nullable Object invoke(Object self, Method method, Object @Nullable [] nullable)
       throws SQLException {
     Object[] arguments = nullable == null ? NO_ARGUMENTS : nullable;
     return switch (method.getName()) {
@@ -43,8 +49,7 @@ abstract class JdbcProxy<T> implements InvocationHandler {
         if (((Class<?>) arguments[0]).isInstance(self)) {
           yield self;
         }
-        tracker.recordOmission();
-        yield forwardCall(method, arguments);
+        yield wrapDriverObject((Class<?>) arguments[0], forwardCall(method, arguments));
       }
       default -> interceptCall(method.getName(), arguments, () -> forwardCall(method, arguments));
     };

@@ -21,7 +21,7 @@ final class MetaDataProxy extends JdbcProxy<DatabaseMetaData> {
     if (methodName.equals("getConnection")) {
       return connection.getProxy();
     }
-    Object result = forward.run();
+    Object result = tracker.runExclusively(forward);
     if (result instanceof ResultSet rows) {
       tracker.runAndReadPosition(() -> rows);
       return new ResultSetProxy(rows, null, tracker).getProxy();

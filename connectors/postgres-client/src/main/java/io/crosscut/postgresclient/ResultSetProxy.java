@@ -29,12 +29,8 @@ final class ResultSetProxy extends JdbcProxy<ResultSet> {
     return switch (methodName) {
       case "getStatement" -> statement;
       case "insertRow", "updateRow", "deleteRow", "refreshRow" ->
-          tracker.runCommand(SqlCommand.DATA, false, forward);
-      // The driver reads a large object later, in calls that the wrapper does not see.
-      case "getBlob", "getClob" -> {
-        tracker.recordOmission();
-        yield forward.run();
-      }
+          tracker.runCommand(SqlCommand.DATA, true, forward);
+      case "getBlob", "getClob", "getObject" -> wrapValue(forward.run());
       case "next" -> {
         // FOR UPDATE and volatile functions can return rows that are newer than the first fetch.
         if (bufferedRowCount-- != 0 && !canFetchAtAnyRow) {
@@ -50,5 +46,14 @@ final class ResultSetProxy extends JdbcProxy<ResultSet> {
       }
       default -> forward.run();
     };
+  }
+
+  private @Nullable Object wrapValue(@Nullable Object value) throws SQLException {
+    if (value instanceof ResultSet rows) {
+      // The driver has just fetched the rows of a refcursor.
+      tracker.runAndReadPosition(() -> rows);
+      return new ResultSetProxy(rows, statement, tracker).getProxy();
+    }
+    return LargeObjectProxy.wrapValue(value, tracker);
   }
 }

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.core.NativeQuery;
@@ -12,21 +13,30 @@ import org.postgresql.core.Parser;
 /**
  * How an application's SQL affects its transaction.
  *
- * @param argument the savepoint's name as the server folds it, or the identifier of the prepared
- *     transaction; empty for other kinds
+ * @param argument the savepoint's or procedure's name as the server folds it, or the identifier of
+ *     the prepared transaction; empty for other kinds
+ * @param statements the parts of a command with several statements, without repetitions in a row;
+ *     otherwise empty
  */
-record SqlCommand(Kind kind, String argument) {
+record SqlCommand(Kind kind, String argument, List<SqlCommand> statements) {
   enum Kind {
     /** Reads or writes, and neither starts nor ends a transaction. */
     DATA,
     /** Reveals no data. A query after it could take the transaction's snapshot too early. */
     SETUP,
+    /**
+     * Takes no snapshot, so it reveals data only after a query of its transaction. SET CONSTRAINTS
+     * then runs the deferred checks.
+     */
+    SNAPSHOTLESS,
+    BEGIN,
     SAVEPOINT,
     RELEASE_SAVEPOINT,
     ROLLBACK_TO_SAVEPOINT,
     /** Can commit by itself outside a transaction block. */
     PROCEDURE,
     COMMIT,
+    ROLLBACK,
     PREPARE_TRANSACTION,
     COMMIT_PREPARED,
     /** Has several statements, some of which control the transaction. */
@@ -35,8 +45,24 @@ record SqlCommand(Kind kind, String argument) {
 
   static final SqlCommand DATA = new SqlCommand(Kind.DATA, "");
   static final SqlCommand SETUP = new SqlCommand(Kind.SETUP, "");
-  static final SqlCommand PROCEDURE = new SqlCommand(Kind.PROCEDURE, "");
-  static final SqlCommand SCRIPT = new SqlCommand(Kind.SCRIPT, "");
+  static final SqlCommand SNAPSHOTLESS = new SqlCommand(Kind.SNAPSHOTLESS, "");
+  static final SqlCommand ROLLBACK = new SqlCommand(Kind.ROLLBACK, "");
+
+  /** The kinds that leave the transaction as it is. Several statements have the first of them. */
+  private static final List<Kind> INNER_KINDS =
+      List.of(Kind.PROCEDURE, Kind.DATA, Kind.SNAPSHOTLESS, Kind.SETUP);
+
+  /** Finds every way in which a body can end its transaction, also in a language's library. */
+  private static final Pattern TRANSACTION_CONTROL =
+      Pattern.compile(
+          "commit|rollback|\\bcall\\b|\\bdo\\b(?!\\s+(?:nothing|update)\\b)",
+          Pattern.CASE_INSENSITIVE);
+
+  /** The last part of a qualified name. */
+  private static final Pattern CALLED_NAME =
+      Pattern.compile(
+          "\\bcall\\s+(?:(?:[\\w$]++|\"[^\"]++\")\\.)*+([\\w$]++|\"[^\"]++\")\\s*\\(",
+          Pattern.CASE_INSENSITIVE);
 
   /** A keyword, a quoted identifier or a string. */
   private static final Pattern WORD =
@@ -45,32 +71,83 @@ record SqlCommand(Kind kind, String argument) {
   /** {@code ROLLBACK WORK TO SAVEPOINT name} has the most. */
   private static final int MAX_WORD_COUNT = 5;
 
+  SqlCommand(Kind kind, String argument) {
+    this(kind, argument, List.of());
+  }
+
   static SqlCommand parseSql(String sql) throws SQLException {
     if (sql.indexOf(';') < 0) {
       return parseStatement(sql);
     }
-    SqlCommand command = SETUP;
-    List<NativeQuery> statements = Parser.parseJdbcSql(sql, true, false, true, false, false);
-    for (int index = 0; index < statements.size(); index++) {
-      SqlCommand next = parseStatement(statements.get(index).nativeSql);
-      command = index == 0 ? next : command.appendCommand(next);
+    List<SqlCommand> statements = new ArrayList<>();
+    for (NativeQuery statement : Parser.parseJdbcSql(sql, true, false, true, false, false)) {
+      parseStatement(statement.nativeSql).appendTo(statements);
     }
-    return command;
+    return combineStatements(statements);
   }
 
-  /** Returns the effect of this command and {@code next} in one script or batch. */
-  SqlCommand appendCommand(SqlCommand next) {
-    if (kind == Kind.SETUP && next.kind == Kind.SETUP) {
-      return SETUP;
+  /** Parses CALL, also within a JDBC escape. The name is empty if it is not recognized. */
+  static SqlCommand parseCall(String sql) {
+    Matcher matcher = CALLED_NAME.matcher(sql);
+    if (!matcher.find()) {
+      return new SqlCommand(Kind.PROCEDURE, "");
     }
-    if (!isWithinTransaction() || !next.isWithinTransaction()) {
-      return SCRIPT;
-    }
-    return kind == Kind.PROCEDURE ? this : next;
+    String name = matcher.group(1);
+    return new SqlCommand(
+        Kind.PROCEDURE, isQuoted(name) ? unquoteWord(name) : name.toLowerCase(Locale.ROOT));
   }
 
-  private boolean isWithinTransaction() {
+  /** Returns false only if the procedure or DO block {@code body} cannot end its transaction. */
+  static boolean canBodyCommit(String body) {
+    return TRANSACTION_CONTROL.matcher(body).find();
+  }
+
+  /** Returns the effect of a script or batch, whose list {@link #appendTo} has built. */
+  static SqlCommand combineStatements(List<SqlCommand> statements) {
+    if (statements.size() <= 1) {
+      return statements.isEmpty() ? SNAPSHOTLESS : statements.get(0);
+    }
+    int index = INNER_KINDS.size();
+    for (SqlCommand statement : statements) {
+      index = Math.min(index, INNER_KINDS.indexOf(statement.kind));
+    }
+    return new SqlCommand(
+        index < 0 ? Kind.SCRIPT : INNER_KINDS.get(index), "", List.copyOf(statements));
+  }
+
+  void appendTo(List<SqlCommand> script) {
+    for (SqlCommand statement : listStatements()) {
+      if (script.isEmpty()
+          || !INNER_KINDS.contains(statement.kind)
+          || !script.get(script.size() - 1).equals(statement)) {
+        script.add(statement);
+      }
+    }
+  }
+
+  List<SqlCommand> listStatements() {
+    return statements.isEmpty() ? List.of(this) : statements;
+  }
+
+  boolean hasStatement(Predicate<SqlCommand> predicate) {
+    return listStatements().stream().anyMatch(predicate);
+  }
+
+  /** This and the following methods apply to a single statement. */
+  boolean takesSnapshot() {
     return kind == Kind.DATA || kind == Kind.PROCEDURE;
+  }
+
+  boolean commitsTransaction() {
+    return kind == Kind.COMMIT || kind == Kind.PREPARE_TRANSACTION || kind == Kind.COMMIT_PREPARED;
+  }
+
+  boolean endsTransaction() {
+    return commitsTransaction() || kind == Kind.ROLLBACK;
+  }
+
+  boolean changesSavepoints() {
+    return kind != Kind.BEGIN && !INNER_KINDS.contains(kind);
   }
 
   private static SqlCommand parseStatement(String sql) {
@@ -78,21 +155,28 @@ record SqlCommand(Kind kind, String argument) {
     String second = words.size() > 1 ? words.get(1) : "";
     String last = words.isEmpty() ? "" : unquoteWord(words.get(words.size() - 1));
     return switch (words.isEmpty() ? "" : words.get(0)) {
-      case "begin", "start", "abort", "lock", "reset", "show", "listen", "unlisten" -> SETUP;
-      // SET CONSTRAINTS runs the deferred checks, whose errors reveal data.
-      case "set" -> second.equals("constraints") ? DATA : SETUP;
+      case "begin", "start" -> new SqlCommand(Kind.BEGIN, "");
+      case "lock", "reset", "show", "listen", "unlisten" -> SETUP;
+      case "set" -> second.equals("constraints") ? SNAPSHOTLESS : SETUP;
+      case "notify", "checkpoint", "fetch", "move" -> SNAPSHOTLESS;
       case "savepoint" -> new SqlCommand(Kind.SAVEPOINT, last);
       case "release" -> new SqlCommand(Kind.RELEASE_SAVEPOINT, last);
-      case "rollback" ->
-          words.contains("to") ? new SqlCommand(Kind.ROLLBACK_TO_SAVEPOINT, last) : SETUP;
-      case "call", "do" -> PROCEDURE;
+      case "rollback", "abort" ->
+          words.contains("to")
+              ? new SqlCommand(Kind.ROLLBACK_TO_SAVEPOINT, last)
+              : second.equals("prepared") ? SETUP : ROLLBACK;
+      case "call" -> parseCall(sql.substring(skipComments(sql, 0)));
+      case "do" ->
+          canBodyCommit(sql.substring(skipComments(sql, 0) + "do".length()))
+              ? new SqlCommand(Kind.PROCEDURE, "")
+              : DATA;
       case "commit", "end" ->
           second.equals("prepared")
               ? new SqlCommand(Kind.COMMIT_PREPARED, last)
               : new SqlCommand(Kind.COMMIT, "");
       case "prepare" ->
           second.equals("transaction") ? new SqlCommand(Kind.PREPARE_TRANSACTION, "") : DATA;
-      default -> DATA;
+      default -> skipComments(sql, 0) >= sql.length() ? SNAPSHOTLESS : DATA;
     };
   }
 
@@ -100,23 +184,32 @@ record SqlCommand(Kind kind, String argument) {
   private static List<String> readWords(String sql) {
     List<String> words = new ArrayList<>();
     Matcher matcher = WORD.matcher(sql);
-    int index = 0;
-    while (index < sql.length() && words.size() < MAX_WORD_COUNT) {
+    int index = skipComments(sql, 0);
+    while (index < sql.length()
+        && words.size() < MAX_WORD_COUNT
+        && matcher.region(index, sql.length()).lookingAt()) {
+      String word = matcher.group();
+      words.add(isQuoted(word) ? word : word.toLowerCase(Locale.ROOT));
+      index = skipComments(sql, matcher.end());
+    }
+    return words;
+  }
+
+  /** Returns the first index from {@code start} that is neither white space nor in a comment. */
+  private static int skipComments(String sql, int start) {
+    int index = start;
+    while (index < sql.length()) {
       if (sql.startsWith("--", index)) {
         index = Parser.parseLineComment(sql.toCharArray(), index) + 1;
       } else if (sql.startsWith("/*", index)) {
         index = Parser.parseBlockComment(sql.toCharArray(), index) + 1;
-      } else if (matcher.region(index, sql.length()).lookingAt()) {
-        String word = matcher.group();
-        words.add(isQuoted(word) ? word : word.toLowerCase(Locale.ROOT));
-        index = matcher.end();
       } else if (Character.isWhitespace(sql.charAt(index))) {
         index++;
       } else {
         break;
       }
     }
-    return words;
+    return index;
   }
 
   private static boolean isQuoted(String word) {

@@ -5,12 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyContext.PendingWrite;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.externalclient.WriteDestination;
+import io.crosscut.postgresclient.SqlCommand.Kind;
 import io.crosscut.postgresclient.WalIdentity.PrecedingCommit;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.TransactionState;
@@ -26,8 +31,30 @@ final class TransactionTracker {
     @Nullable Object run() throws SQLException;
   }
 
-  /** The error of a statement such as VACUUM in a transaction block. It has had no effect. */
-  private static final String ACTIVE_SQL_TRANSACTION = "25001";
+  /**
+   * One call that runs the application's SQL.
+   *
+   * @param repetition runs it again after an error; null if that is impossible
+   * @param isBatch whether its error reports all of its statements as failed
+   */
+  record Execution(
+      Operation operation,
+      @Nullable Operation repetition,
+      boolean isBatch,
+      CommitCanceler canceler) {}
+
+  /** A token that the WAL has before the application's own commit. */
+  private record StoredToken(PendingWrite write, boolean isAsynchronous) {
+    /** Takes the reply of {@link #formatTokenQuery}. */
+    static @Nullable StoredToken createIfStored(PendingWrite write, DriverSession.Reply reply) {
+      return reply.getRowCount() == 0
+          ? null
+          : new StoredToken(write, readCommitMode(reply) == PrecedingCommit.ASYNCHRONOUS);
+    }
+  }
+
+  /** The errors of VACUUM and the like, and of a procedure's COMMIT, in a transaction block. */
+  private static final List<String> BLOCK_ERROR_STATES = List.of("25001", "2D000");
 
   /** Null in a transaction that has written nothing. */
   private static final String CURRENT_TRANSACTION_ID =
@@ -39,22 +66,39 @@ final class TransactionTracker {
 
   private final DriverSession session;
   private final WalIdentity identity;
+  private final WriteDestination destination;
   private final Supplier<DependencyContext> contexts;
 
-  /** The savepoints of the open transaction, oldest first. */
-  private final List<String> savepointNames = new ArrayList<>();
+  /** Keeps the statements of other threads out of the wrapper's sequences of round trips. */
+  private final Lock lock;
 
-  /** False after a script, which can have set or released any savepoint. */
-  private boolean areSavepointsKnown = true;
+  private final OpenTransaction transaction = new OpenTransaction();
 
   /** True while a transaction manager, and not the application, ends the transaction. */
   private volatile boolean isManaged;
 
   TransactionTracker(
-      DriverSession session, WalIdentity identity, Supplier<DependencyContext> contexts) {
+      DriverSession session,
+      WalIdentity identity,
+      WriteDestination destination,
+      Lock lock,
+      Supplier<DependencyContext> contexts) {
     this.session = session;
     this.identity = identity;
+    this.destination = destination;
+    this.lock = lock;
     this.contexts = contexts;
+    readState();
+  }
+
+  /** Runs {@code operation} while no other thread runs a tracked call on the connection. */
+  @Nullable Object runExclusively(Operation operation) throws SQLException {
+    lock.lock();
+    try {
+      return operation.run();
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
@@ -64,72 +108,82 @@ final class TransactionTracker {
    */
   @Nullable Object runCommand(SqlCommand command, boolean isRepeatable, Operation operation)
       throws SQLException {
-    TransactionState state = session.getTransactionState();
-    if (state == TransactionState.IDLE) {
-      forgetSavepoints();
-    } else if (state == TransactionState.FAILED) {
+    return runExclusively(
+        () ->
+            runExecution(
+                command,
+                new Execution(
+                    operation,
+                    isRepeatable ? operation : null,
+                    /* isBatch= */ false,
+                    new CommitCanceler(Duration.ZERO))));
+  }
+
+  /** Requires {@link #runExclusively}. */
+  @Nullable Object runExecution(SqlCommand command, Execution execution) throws SQLException {
+    Operation operation = execution.operation;
+    TransactionState state = readState();
+    if (command.kind() == Kind.SCRIPT) {
+      return runScript(command, operation);
+    }
+    if (state == TransactionState.FAILED) {
       // Only a rollback can succeed, and the other commands' errors reveal nothing.
       Object result = operation.run();
-      updateSavepoints(command);
+      transaction.recordSuccess(command);
       return result;
     }
     return switch (command.kind()) {
-      case DATA ->
-          isAutoCommitting()
-              ? runAndCommit(isRepeatable, operation)
-              : runAndReadPosition(operation);
-      case PROCEDURE ->
-          isAutoCommitting()
-              ? runAfterToken(NO_TRANSACTION_ID, operation)
-              : runAndReadPosition(operation);
-      case SETUP, SAVEPOINT, RELEASE_SAVEPOINT, ROLLBACK_TO_SAVEPOINT -> {
-        Object result = runAndReadPositionOnError(operation);
-        updateSavepoints(command);
-        yield result;
+      case DATA, SNAPSHOTLESS, PROCEDURE -> {
+        if (!isAutoCommitting()) {
+          yield runAndRecord(command, null, operation);
+        }
+        yield ProcedureInspector.canCommit(session, command)
+            ? runAfterToken(command, NO_TRANSACTION_ID, operation)
+            : runAndCommit(command, execution, /* isFirstAttempt= */ true);
       }
-      case COMMIT -> {
-        forgetSavepoints();
-        yield runAfterToken(CURRENT_TRANSACTION_ID, operation);
-      }
+      case COMMIT -> runAfterToken(command, CURRENT_TRANSACTION_ID, operation);
       // The transaction counts as tracked only through the token of its COMMIT PREPARED.
-      case PREPARE_TRANSACTION -> runAfterToken(NO_TRANSACTION_ID, operation);
+      case PREPARE_TRANSACTION -> runAfterToken(command, NO_TRANSACTION_ID, operation);
       case COMMIT_PREPARED ->
-          runAfterToken(formatPreparedTransactionId(command.argument()), operation);
-      case SCRIPT -> {
-        areSavepointsKnown = false;
-        yield runAfterToken(
-            "COALESCE(" + CURRENT_TRANSACTION_ID + ", " + NO_TRANSACTION_ID + ")", operation);
-      }
+          runAfterToken(command, formatPreparedTransactionId(command.argument()), operation);
+      default -> runAndReadPositionOnError(command, operation);
     };
   }
 
   /** Runs an operation that commits nothing, and records what its result or error reveals. */
   @Nullable Object runAndReadPosition(Operation operation) throws SQLException {
-    if (session.getTransactionState() == TransactionState.FAILED) {
-      return operation.run();
-    }
-    Object result = runAndReadPositionOnError(operation);
-    recordPosition();
-    return result;
+    return runExclusively(
+        () ->
+            readState() == TransactionState.FAILED
+                ? operation.run()
+                : runAndRecord(SqlCommand.DATA, null, operation));
   }
 
   /**
    * Commits the open transaction, with the token if it has written, in one round trip. The caller
-   * then calls the driver, which ends a failed transaction with its usual error.
+   * then calls the driver, which ends a failed transaction with its usual error. Requires {@link
+   * #runExclusively}.
    */
   void commitTransaction() throws SQLException {
+    commitTransaction(new CommitCanceler(Duration.ZERO));
+  }
+
+  private void commitTransaction(CommitCanceler canceler) throws SQLException {
     if (session.getTransactionState() != TransactionState.OPEN || isManaged) {
       return;
     }
-    forgetSavepoints();
+    transaction.recordEnd();
     DependencyContext context = contexts.get();
-    PendingWrite write = context.startWrite();
+    PendingWrite write = context.startWrite(destination);
     DriverSession.Reply reply =
-        session.executeWithParameter(
-            write.getToken().encodeBytes(),
-            formatTokenQuery(CURRENT_TRANSACTION_ID),
-            "COMMIT",
-            WalIdentity.POSITION_QUERY);
+        canceler.runCommit(
+            session.getConnection(),
+            () ->
+                session.executeWithParameter(
+                    write.getToken().encodeBytes(),
+                    formatTokenQuery(CURRENT_TRANSACTION_ID),
+                    "COMMIT",
+                    WalIdentity.POSITION_QUERY));
     SQLException failure = reply.getException();
     if (failure == null) {
       boolean hasStoredToken = reply.getRowCount() > 1;
@@ -149,11 +203,57 @@ final class TransactionTracker {
     }
   }
 
-  void setManaged(boolean isManaged) {
-    this.isManaged = isManaged;
-    if (isManaged && session.getTransactionState() == TransactionState.IDLE) {
-      forgetSavepoints();
+  /** Returns whether it has opened a transaction block. Requires {@link #runExclusively}. */
+  boolean beginCopy(boolean isWrite) throws SQLException {
+    readState();
+    transaction.recordSnapshot();
+    if (!isWrite || !isAutoCommitting()) {
+      return false;
     }
+    session.execute("BEGIN").requireSuccess();
+    return true;
+  }
+
+  /** Follows the end of a COPY. Requires {@link #runExclusively}. */
+  void finishCopy(boolean ownsBlock, boolean hasSucceeded) throws SQLException {
+    if (ownsBlock && hasSucceeded) {
+      commitTransaction();
+    } else if (ownsBlock) {
+      rollBackAndRecordPosition();
+    } else if (hasSucceeded) {
+      recordPosition();
+    } else {
+      recordPositionAfterError();
+    }
+  }
+
+  /** Records the commit that a notification reveals. */
+  void recordNotification() throws SQLException {
+    runExclusively(
+        () -> {
+          TransactionState state = readState();
+          if (state == TransactionState.IDLE
+              || (state == TransactionState.OPEN && transaction.hasSnapshot())) {
+            recordPositionOrOmission();
+          } else {
+            recordOmission();
+          }
+          return null;
+        });
+  }
+
+  void setManaged(boolean isManaged) {
+    lock.lock();
+    try {
+      this.isManaged = isManaged;
+      readState();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  DependencyContext getContext() {
+    return contexts.get();
   }
 
   /** Notes that the application can get replies that the wrapper does not see (rule 22). */
@@ -167,9 +267,23 @@ final class TransactionTracker {
         && session.getConnection().getAutoCommit();
   }
 
+  /** Follows a command that has succeeded. Requires {@link #runExclusively}. */
+  void updateSavepoints(SqlCommand command) {
+    transaction.recordSuccess(command);
+  }
+
+  /** Also notes the end of a transaction that the driver has ended. */
+  private TransactionState readState() {
+    TransactionState state = session.getTransactionState();
+    if (state == TransactionState.IDLE) {
+      transaction.recordEnd();
+    }
+    return state;
+  }
+
   /** Gives an autocommit statement or batch a transaction block, to which the token is added. */
-  private @Nullable Object runAndCommit(boolean isRepeatable, Operation operation)
-      throws SQLException {
+  private @Nullable Object runAndCommit(
+      SqlCommand command, Execution execution, boolean isFirstAttempt) throws SQLException {
     Connection connection = session.getConnection();
     // With autocommit off, the driver sends BEGIN in the statement's round trip. On a read-only
     // connection it would add READ ONLY, which an autocommit statement does not get.
@@ -178,18 +292,19 @@ final class TransactionTracker {
     } else {
       connection.setAutoCommit(false);
     }
+    Operation repetition = execution.repetition;
     SQLException failure;
     try {
       try {
-        Object result = operation.run();
-        commitTransaction();
+        Object result = execution.operation.run();
+        commitTransaction(execution.canceler);
         return result;
       } catch (SQLException e) {
         failure = e;
       }
       // An error of the driver, such as for executeQuery without rows, does not undo a statement.
-      if (isRepeatable && !connection.isClosed()) {
-        commitTransaction();
+      if (repetition != null && !execution.isBatch && !connection.isClosed()) {
+        commitTransaction(execution.canceler);
       }
     } finally {
       if (session.getTransactionState() != TransactionState.IDLE) {
@@ -199,55 +314,128 @@ final class TransactionTracker {
         connection.setAutoCommit(true);
       }
     }
-    if (isRepeatable && ACTIVE_SQL_TRANSACTION.equals(failure.getSQLState())) {
-      return runAfterToken(NO_TRANSACTION_ID, operation);
+    if (repetition == null || failure.getSQLState() == null) {
+      throw failure;
+    }
+    if (BLOCK_ERROR_STATES.contains(failure.getSQLState())) {
+      return runAfterToken(command, NO_TRANSACTION_ID, repetition);
+    }
+    // The driver prepares an outdated statement again, but only outside a transaction block.
+    if (isFirstAttempt
+        && !execution.isBatch
+        && session.getConnection().getQueryExecutor().willHealOnRetry(failure)) {
+      return runAndCommit(command, execution, /* isFirstAttempt= */ false);
     }
     throw failure;
   }
 
+  /** Runs several statements, some of which control the transaction. */
+  private @Nullable Object runScript(SqlCommand script, Operation operation) throws SQLException {
+    List<SqlCommand> statements = script.listStatements();
+    SqlCommand first = statements.get(0);
+    TransactionState state = session.getTransactionState();
+    if (state == TransactionState.FAILED
+        && first.kind() != Kind.ROLLBACK_TO_SAVEPOINT
+        && !first.endsTransaction()) {
+      return operation.run();
+    }
+    // A statement outside a transaction block commits by itself.
+    boolean canCommit =
+        script.hasStatement(SqlCommand::commitsTransaction)
+            || (script.hasStatement(SqlCommand::takesSnapshot)
+                && (isAutoCommitting() || script.hasStatement(SqlCommand::endsTransaction)));
+    String transactionIdSql = "COALESCE(" + CURRENT_TRANSACTION_ID + ", " + NO_TRANSACTION_ID + ")";
+    if (!canCommit) {
+      return runAndRecord(script, null, operation);
+    }
+    if (state == TransactionState.FAILED) {
+      PendingWrite write = contexts.get().startWrite(destination);
+      // The script's first statement discards the same work.
+      DriverSession.Reply reply =
+          session.executeWithParameter(
+              write.getToken().encodeBytes(),
+              formatRewind(
+                  first.kind() == Kind.ROLLBACK_TO_SAVEPOINT
+                      ? Optional.of(first.argument())
+                      : Optional.empty()),
+              formatTokenQuery(transactionIdSql));
+      session.execute(FAILING_QUERY);
+      return runAndRecord(script, StoredToken.createIfStored(write, reply), operation);
+    }
+    if (state == TransactionState.OPEN
+        && !transaction.hasSnapshot()
+        && !first.takesSnapshot()
+        && !first.endsTransaction()
+        && !session.execute("SHOW transaction_isolation").getLastRow().get(0).startsWith("read ")) {
+      // The token's query would take the snapshot too early, so the commit counts as untracked.
+      return runAndRecord(script, null, operation);
+    }
+    return runAfterToken(script, transactionIdSql, operation);
+  }
+
   /** Stores the token in a round trip of its own, for an operation that commits by itself. */
-  private @Nullable Object runAfterToken(String transactionIdSql, Operation operation)
-      throws SQLException {
-    PendingWrite write = contexts.get().startWrite();
+  private @Nullable Object runAfterToken(
+      SqlCommand command, String transactionIdSql, Operation operation) throws SQLException {
+    PendingWrite write = contexts.get().startWrite(destination);
     DriverSession.Reply reply =
         session.executeWithParameter(
             write.getToken().encodeBytes(), formatTokenQuery(transactionIdSql));
     reply.requireSuccess();
-    Object result = runAndReadPositionOnError(operation);
-    if (session.getTransactionState() != TransactionState.IDLE) {
-      recordPosition();
-      return result;
-    }
-    try {
-      boolean hasStoredToken = reply.getRowCount() > 0;
-      // The operation can have read more after its last commit.
-      PositionDependency position =
-          identity.parsePosition(
-              session.execute(WalIdentity.POSITION_QUERY).getLastRow(),
-              hasStoredToken && readCommitMode(reply) == PrecedingCommit.ASYNCHRONOUS
-                  ? PrecedingCommit.ASYNCHRONOUS
-                  : PrecedingCommit.NONE);
-      if (hasStoredToken) {
-        write.recordAcknowledgement(position);
-      } else {
-        contexts.get().addDependency(position);
+    return runAndRecord(command, StoredToken.createIfStored(write, reply), operation);
+  }
+
+  /** Runs {@code operation}, which follows {@code stored}, and records what it reveals. */
+  private @Nullable Object runAndRecord(
+      SqlCommand command, @Nullable StoredToken stored, Operation operation) throws SQLException {
+    boolean revealsData =
+        transaction.hasSnapshot()
+            || command.hasStatement(each -> each.takesSnapshot() || each.commitsTransaction());
+    Object result = runAndReadPositionOnError(command, operation);
+    TransactionState state = session.getTransactionState();
+    if (state == TransactionState.IDLE && stored != null) {
+      try {
+        // The operation can have read more after its last commit.
+        stored.write.recordAcknowledgement(
+            identity.parsePosition(
+                session.execute(WalIdentity.POSITION_QUERY).getLastRow(),
+                stored.isAsynchronous ? PrecedingCommit.ASYNCHRONOUS : PrecedingCommit.NONE));
+      } catch (SQLException e) {
+        recordOmission();
       }
-    } catch (SQLException e) {
-      recordOmission();
+    } else if (state == TransactionState.IDLE || transaction.hasSnapshot()) {
+      recordPosition();
+    } else if (revealsData) {
+      recordPositionBeforeSnapshot(command);
     }
     return result;
   }
 
-  private @Nullable Object runAndReadPositionOnError(Operation operation) throws SQLException {
+  private @Nullable Object runAndReadPositionOnError(SqlCommand command, Operation operation)
+      throws SQLException {
     try {
-      return operation.run();
+      Object result = operation.run();
+      transaction.recordSuccess(command);
+      return result;
     } catch (SQLException e) {
-      if (session.getTransactionState() == TransactionState.FAILED) {
-        recordPositionInFailedTransaction();
-      } else {
-        recordPositionOrOmission();
-      }
+      transaction.recordFailure(command);
+      recordPositionAfterError();
       throw e;
+    }
+  }
+
+  private void recordPositionAfterError() {
+    TransactionState state = session.getTransactionState();
+    boolean canContinue =
+        state == TransactionState.OPEN
+            || (state == TransactionState.FAILED && transaction.findNewestSavepoint().isPresent());
+    if (canContinue && !transaction.hasSnapshot()) {
+      // An error such as that of LOCK ... NOWAIT reveals no row, and the application can retry.
+      return;
+    }
+    if (state == TransactionState.FAILED) {
+      recordPositionInFailedTransaction();
+    } else {
+      recordPositionOrOmission();
     }
   }
 
@@ -262,21 +450,49 @@ final class TransactionTracker {
   }
 
   /**
+   * Follows a command that has ended one transaction and started the next, such as COMMIT AND
+   * CHAIN. An empty transaction can be replaced by another with the same characteristics.
+   */
+  private void recordPositionBeforeSnapshot(SqlCommand command) throws SQLException {
+    List<SqlCommand> statements = command.listStatements();
+    int index = statements.size() - 1;
+    while (index > 0 && statements.get(index).kind() == Kind.BEGIN) {
+      index--;
+    }
+    if (!statements.get(index).endsTransaction()) {
+      recordOmission();
+      return;
+    }
+    DriverSession.Reply reply =
+        session.execute("SELECT " + CURRENT_TRANSACTION_ID, WalIdentity.POSITION_QUERY);
+    contexts.get().addDependency(identity.parsePosition(reply.getLastRow(), PrecedingCommit.NONE));
+    // The server can split SQL differently, such as without standard_conforming_strings.
+    if (reply.getFirstRow().get(0).isEmpty()) {
+      session.execute(formatRewind(Optional.empty())).requireSuccess();
+    }
+  }
+
+  /**
    * A failed transaction runs no query. The server has already undone its work since the newest
    * savepoint, so this rolls back to there, reads the position, and lets the transaction fail
    * again.
    */
   private void recordPositionInFailedTransaction() {
-    if (!areSavepointsKnown) {
-      recordOmission();
-    } else if (savepointNames.isEmpty()) {
-      recordPositionOrOmission("ROLLBACK");
-      session.execute("BEGIN", FAILING_QUERY);
-    } else {
-      String name = savepointNames.get(savepointNames.size() - 1);
-      recordPositionOrOmission("ROLLBACK TO SAVEPOINT \"" + name.replace("\"", "\"\"") + "\"");
+    if (transaction.areSavepointsKnown()) {
+      recordPositionOrOmission(formatRewind(transaction.findNewestSavepoint()));
       session.execute(FAILING_QUERY);
+    } else {
+      recordOmission();
     }
+  }
+
+  /**
+   * Returns the rollback to {@code savepointName}, or else to the start of an equal transaction.
+   */
+  private static String formatRewind(Optional<String> savepointName) {
+    return savepointName
+        .map(name -> "ROLLBACK TO SAVEPOINT \"" + name.replace("\"", "\"\"") + "\"")
+        .orElse("ROLLBACK AND CHAIN");
   }
 
   private void rollBackAndRecordPosition() {
@@ -304,34 +520,9 @@ final class TransactionTracker {
 
   /** Requires that {@code reply} starts with a row of {@link #formatTokenQuery}. */
   private static PrecedingCommit readCommitMode(DriverSession.Reply reply) {
-    return reply.getFirstRow().get(1).equals("t")
+    return reply.getFirstRow().get(1).equals("t") || reply.hasSkippedReplication()
         ? PrecedingCommit.ASYNCHRONOUS
         : PrecedingCommit.SYNCHRONOUS;
-  }
-
-  /** Follows a command that has succeeded. */
-  void updateSavepoints(SqlCommand command) {
-    int index = savepointNames.lastIndexOf(command.argument());
-    switch (command.kind()) {
-      case SAVEPOINT -> savepointNames.add(command.argument());
-      case RELEASE_SAVEPOINT -> truncateSavepoints(index);
-      case ROLLBACK_TO_SAVEPOINT -> truncateSavepoints(index < 0 ? index : index + 1);
-      case SCRIPT -> areSavepointsKnown = false;
-      default -> {}
-    }
-  }
-
-  private void truncateSavepoints(int count) {
-    if (count < 0) {
-      areSavepointsKnown = false;
-    } else {
-      savepointNames.subList(count, savepointNames.size()).clear();
-    }
-  }
-
-  private void forgetSavepoints() {
-    savepointNames.clear();
-    areSavepointsKnown = true;
   }
 
   /**

@@ -17,21 +17,28 @@ class SqlCommandTest {
           (SELECT 1) UNION (SELECT 2);                     | DATA                  | ``
           UPDATE t SET a = 1; DELETE FROM t                | DATA                  | ``
           PREPARE q AS SELECT 1                            | DATA                  | ``
-          SET CONSTRAINTS ALL IMMEDIATE                    | DATA                  | ``
+          SET CONSTRAINTS ALL IMMEDIATE                    | SNAPSHOTLESS          | ``
           SET TRANSACTION ISOLATION LEVEL SERIALIZABLE     | SETUP                 | ``
-          BEGIN; SET LOCAL work_mem = '1MB'                | SETUP                 | ``
+          BEGIN; SET LOCAL work_mem = '1MB'                | SCRIPT                | ``
           /* a /* nested */ comment */ Commit Work;        | COMMIT                | ``
           COMMIT PREPARED 'it''s'                          | COMMIT_PREPARED       | it's
           PREPARE TRANSACTION 'x'                          | PREPARE_TRANSACTION   | ``
           SAVEPOINT Before_Insert                          | SAVEPOINT             | before_insert
           ROLLBACK WORK TO SAVEPOINT "A b"                 | ROLLBACK_TO_SAVEPOINT | A b
           RELEASE a                                        | RELEASE_SAVEPOINT     | a
-          CALL archive_rows(?)                             | PROCEDURE             | ``
+          ROLLBACK AND CHAIN                               | ROLLBACK              | ``
+          SET LOCAL work_mem = '1MB'; DELETE FROM t        | DATA                  | ``
+          CALL archive_rows(?)                             | PROCEDURE             | archive_rows
+          /* call a() */ CALL ledger."Close Day" ()        | PROCEDURE             | Close Day
+          DO $$ BEGIN DELETE FROM t; END $$                | DATA                  | ``
+          DO $$ BEGIN CALL archive_rows(1); END $$         | PROCEDURE             | ``
           DO $$ BEGIN COMMIT; END $$                       | PROCEDURE             | ``
           BEGIN; INSERT INTO t VALUES (1); COMMIT          | SCRIPT                | ``
           """)
   void statementIsClassified(String sql, SqlCommand.Kind kind, String argument)
       throws SQLException {
-    assertThat(SqlCommand.parseSql(sql)).isEqualTo(new SqlCommand(kind, argument));
+    assertThat(SqlCommand.parseSql(sql))
+        .extracting(SqlCommand::kind, SqlCommand::argument)
+        .containsExactly(kind, argument);
   }
 }

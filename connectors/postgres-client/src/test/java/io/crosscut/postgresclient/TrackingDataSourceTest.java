@@ -9,11 +9,14 @@ import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.externalclient.WriteDestination;
 import io.crosscut.servers.postgres.PostgresCluster;
 import io.crosscut.servers.postgres.PostgresServer;
+import java.io.StringReader;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.BatchUpdateException;
+import java.sql.Blob;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -36,6 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.copy.CopyOut;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.xa.PGXADataSource;
 
@@ -152,16 +157,110 @@ class TrackingDataSourceTest {
   }
 
   @Test
-  void largeObjectMakesTheTokenIncomplete() throws SQLException {
+  void largeObjectAddsAPositionWhenItIsRead() throws Exception {
+    primary.executeSql("SET ROLE " + APPLICATION_USER, "SELECT lo_from_bytea(7001, 'abc')");
     connection.setAutoCommit(false);
     try (Statement query = connection.createStatement()) {
-      ResultSet rows = query.executeQuery("SELECT lo_from_bytea(0, 'abc')");
+      ResultSet rows = query.executeQuery("SELECT 7001::oid");
       assertThat(rows.next()).isTrue();
+      int id = 0;
+      for (Blob blob : List.of(rows.getObject(1, Blob.class), rows.getBlob(1))) {
+        long commitLsn = insertWithoutWrapper(++id);
 
-      assertThat(rows.getBlob(1).length()).isEqualTo(3);
+        assertThat(blob.getBinaryStream().readAllBytes()).hasSize(3);
+
+        assertHasSeen(commitLsn);
+      }
     }
+  }
 
+  @Test
+  void writeToAServerKeepsItsDependenciesForOtherDestinations() throws SQLException {
+    executeSql("INSERT INTO payment VALUES (1)");
+
+    assertThat(context.startWrite(new WriteDestination(1, _ -> false)).getToken().dependencies())
+        .contains(RECEIPT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK TO SAVEPOINT s", "ROLLBACK AND CHAIN"})
+  void readAfterARollbackInOneStringAddsAPosition(String rollback) throws SQLException {
+    executeSql("BEGIN", "SAVEPOINT s");
+    assertFailure("22012", "SELECT 1 / 0");
+    long commitLsn = insertWithoutWrapper(1);
+
+    executeSql(rollback + "; SELECT * FROM payment");
+
+    assertHasSeen(commitLsn);
+  }
+
+  @Test
+  void commitAfterARollbackInOneStringStoresTheToken() throws SQLException {
+    executeSql("BEGIN", "INSERT INTO payment VALUES (1)", "SAVEPOINT s");
+    assertFailure("22012", "SELECT 1 / 0");
+
+    executeSql("ROLLBACK TO SAVEPOINT s; COMMIT");
+
+    assertTrackedCommit();
+  }
+
+  @Test
+  void chainedCommitStoresTheTokenAndAddsAPosition() throws SQLException {
+    executeSql("BEGIN", "INSERT INTO payment VALUES (1)", "COMMIT AND CHAIN");
+
+    List<Event> events = readEvents();
+    assertThat(events.getFirst().token.dependencies()).contains(RECEIPT);
+    assertHasSeen(events.getLast().endLsn);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CALL pay_once()",
+        "DO $$ BEGIN INSERT INTO payment VALUES (1) ON CONFLICT (id) DO NOTHING; END $$",
+        "SET work_mem = '2MB'; INSERT INTO payment VALUES (1)"
+      })
+  void autocommitCallThatDoesNotCommitIsTracked(String sql) throws SQLException {
+    primary.executeSql(
+        "CREATE OR REPLACE PROCEDURE pay_once() LANGUAGE plpgsql"
+            + " AS 'BEGIN INSERT INTO payment VALUES (1); END'");
+
+    executeSql(sql);
+
+    assertTrackedCommit();
+  }
+
+  @Test
+  void autocommitCopyStoresTheToken() throws Exception {
+    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+
+    assertThat(copies.copyIn("COPY payment (id) FROM STDIN", new StringReader("1\n"))).isOne();
+
+    assertTrackedCommit();
+  }
+
+  @Test
+  void copiedRowsMakeTheTokenIncompleteUntilTheirPositionIsKnown() throws SQLException {
+    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+    long commitLsn = insertWithoutWrapper(1);
+    CopyOut copy = copies.copyOut("COPY payment TO STDOUT");
+
+    assertThat(copy.readFromCopy()).isNotEmpty();
     assertThat(context.getToken().isComplete()).isFalse();
+    assertThat(copy.readFromCopy()).isNull();
+    assertHasSeen(commitLsn);
+  }
+
+  @Test
+  void notificationAddsAPosition() throws SQLException {
+    PGConnection listener = connection.unwrap(PGConnection.class);
+    executeSql("LISTEN payments");
+    long commitLsn = insertWithoutWrapper(1);
+    primary.executeSql("NOTIFY payments");
+
+    assertThat(listener.getNotifications(0)).hasSize(1);
+
+    assertHasSeen(commitLsn);
   }
 
   @Test
@@ -472,7 +571,7 @@ class TrackingDataSourceTest {
 
   @Test
   void driversOwnInterfaceMakesTheTokenIncomplete() throws SQLException {
-    assertThat(connection.unwrap(PGConnection.class).getCopyAPI()).isNotNull();
+    assertThat(connection.unwrap(PGConnection.class).getLargeObjectAPI()).isNotNull();
 
     assertThat(context.getToken().isComplete()).isFalse();
   }
