@@ -3,21 +3,25 @@
 docs/reference/kafka.md specifies the dependencies.
 """
 
+import time
 import zlib
 from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any
 
 from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Producer, TopicPartition
 
-from crosscut.context import DependencyContext, get_current_context
-from crosscut.tokens import Item, Position, compute_stream_id
+from crosscut.carried import WriteDestination
+from crosscut.context import CARRIED_RETENTION_S, DependencyContext, get_current_context
+from crosscut.tokens import DependencyToken, InvalidTokenError, Item, Position, compute_stream_id
 
 TOKEN_HEADER = "crosscut-token"
 COMMIT_TOKEN_TOPIC = "crosscut-commit-tokens"
 
 _LOG_HISTORY = 0
 _COMMITTED_HISTORY = 1
+_OBSERVED_GROUP_BIT = 1 << 49
 _METADATA_TIMEOUT_S = 10
 
 DeliveryCallback = Callable[[KafkaError | None, Message], None]
@@ -26,8 +30,17 @@ DeliveryCallback = Callable[[KafkaError | None, Message], None]
 class _PositionFactory:
     """Creates the positions of one cluster. It reads the cluster's id after the first reply."""
 
-    def __init__(self) -> None:
+    def __init__(self, settings: Mapping[str, Any]) -> None:
         self._cluster_id: str | None = None
+        self._address = str(settings.get("bootstrap.servers", settings.get("metadata.broker.list")))
+        self._topics_by_stream_id: dict[int, str] = {}
+
+    def create_destination(self, topic: str) -> WriteDestination:
+        """The cluster's id is unknown before the first reply, so its address identifies it."""
+        return WriteDestination(
+            compute_stream_id("kafka-topic", self._address, topic),
+            lambda dependency: self._topics_by_stream_id.get(dependency.stream_id) == topic,
+        )
 
     def create_position(
         self, client: Producer | Consumer, topic: str, partition: int, history: int, offset: int
@@ -45,6 +58,7 @@ class _PositionFactory:
         if self._cluster_id is None:
             return None
         stream_id = compute_stream_id("kafka", self._cluster_id, topic, str(partition))
+        self._topics_by_stream_id[stream_id] = topic
         return Position(stream_id, history, offset)
 
 
@@ -62,7 +76,7 @@ class TrackedProducer(Producer):
             )
         self._default_callback: DeliveryCallback | None = settings.pop("on_delivery", None)
         self._transactional_id = str(settings.get("transactional.id"))
-        self._positions = _PositionFactory()
+        self._positions = _PositionFactory(settings)
         self._commit_token_partition = 0
         self._is_commit_started = False
         self._commit: Item | None = None
@@ -97,13 +111,18 @@ class TrackedProducer(Producer):
         """Store what the commit depends on in one more record, which also names the commit."""
         # A commit can be repeated after a timeout, and then accepts no record.
         if not self._is_commit_started:
-            self._produce_record(
-                COMMIT_TOKEN_TOPIC,
-                None,
-                None,
-                self._record_commit_token,
-                partition=self._commit_token_partition,
-            )
+            try:
+                self._produce_record(
+                    COMMIT_TOKEN_TOPIC,
+                    None,
+                    None,
+                    self._record_commit_token,
+                    partition=self._commit_token_partition,
+                )
+            except KafkaException as exception:
+                # The commit then fails too, and its error tells whether to abort.
+                if exception.args[0].code() not in (KafkaError._STATE, KafkaError._FATAL):
+                    raise
             self._is_commit_started = True
         super().commit_transaction(timeout)
         if self._commit:
@@ -118,7 +137,7 @@ class TrackedProducer(Producer):
     def _produce_record(
         self, topic: str, value: Any, key: Any, callback: DeliveryCallback | None, **kwargs: Any
     ) -> None:
-        write = get_current_context().start_write()
+        write = get_current_context().start_write(self._positions.create_destination(topic))
         given = kwargs.pop("headers", None) or []
         # A forwarded record has the token of its first producer.
         headers = [
@@ -156,28 +175,48 @@ class TrackedConsumer(Consumer):
         self._read_history = _COMMITTED_HISTORY if is_committed else _LOG_HISTORY
         group_id = compute_stream_id("kafka-group", str(settings.get("group.id", "")))
         self._group_history = 2 + (group_id >> 16)
-        self._positions = _PositionFactory()
+        self._positions = _PositionFactory(settings)
+        # The partitions whose earlier owners' commits are in the context, since their assignment.
+        self._inherited_partitions: set[tuple[str, int]] = set()
         # Without this callback, the application does not learn of an asynchronous commit.
         if on_commit := settings.get("on_commit"):
 
             def record_commit(error: KafkaError | None, offsets: list[TopicPartition]) -> None:
                 if not error:
-                    self._record_group_offsets(offsets)
+                    self._record_own_commits(offsets)
                 on_commit(error, offsets)
 
             settings["on_commit"] = record_commit
         super().__init__(settings)
 
+    def subscribe(
+        self, topics: list[str], on_assign: Any = None, *args: Any, **kwargs: Any
+    ) -> None:
+        def record_assignment(consumer: Consumer, partitions: list[TopicPartition]) -> None:
+            self._forget_partitions(partitions)
+            if on_assign:
+                on_assign(consumer, partitions)
+
+        super().subscribe(topics, record_assignment, *args, **kwargs)
+
+    def assign(self, partitions: list[TopicPartition]) -> None:
+        super().assign(partitions)
+        self._forget_partitions(partitions)
+
+    def incremental_assign(self, partitions: list[TopicPartition]) -> None:
+        super().incremental_assign(partitions)
+        self._forget_partitions(partitions)
+
     def poll(self, timeout: float = -1) -> Message | None:
         message = super().poll(timeout)
         if message is not None:
-            self._record_message(get_current_context(), message)
+            self._record_consumed(message)
         return message
 
     def consume(self, num_messages: int = 1, timeout: float = -1) -> list[Message]:
         messages = super().consume(num_messages, timeout)
         for message in messages:
-            self._record_message(get_current_context(), message)
+            self._record_consumed(message)
         return messages
 
     def create_context(self, message: Message) -> DependencyContext:
@@ -188,12 +227,25 @@ class TrackedConsumer(Consumer):
 
     def commit(self, *args: Any, **kwargs: Any) -> Any:
         offsets = super().commit(*args, **kwargs)
-        self._record_group_offsets(offsets or [])
+        self._record_own_commits(offsets or [])
         return offsets
 
     def committed(self, *args: Any, **kwargs: Any) -> list[TopicPartition]:
         offsets = super().committed(*args, **kwargs)
-        self._record_group_offsets(offsets)
+        for offset in _select_valid(offsets):
+            self._record_observed_offset(offset)
+        return offsets
+
+    def offsets_for_times(
+        self, partitions: list[TopicPartition], *args: Any, **kwargs: Any
+    ) -> list[TopicPartition]:
+        # A negative time asks for the start or end of the log, which is not a record.
+        searched = {(each.topic, each.partition) for each in partitions if each.offset >= 0}
+        offsets = super().offsets_for_times(partitions, *args, **kwargs)
+        for found in _select_valid(offsets):
+            is_record = (found.topic, found.partition) in searched
+            end = TopicPartition(found.topic, found.partition, found.offset + is_record)
+            self._record_position(get_current_context(), end, self._read_history)
         return offsets
 
     def get_watermark_offsets(self, partition: TopicPartition, *args: Any, **kwargs: Any) -> Any:
@@ -203,16 +255,55 @@ class TrackedConsumer(Consumer):
             self._record_position(get_current_context(), end, _LOG_HISTORY)
         return offsets
 
-    def _record_message(self, context: DependencyContext, message: Message) -> None:
-        topic, partition, offset = message.topic(), message.partition(), message.offset()
-        if not message.error() and topic and partition is not None and offset is not None:
-            end = TopicPartition(topic, partition, offset + 1)
-            self._record_position(context, end, self._read_history)
+    def _record_consumed(self, message: Message) -> None:
+        self._record_message(get_current_context(), message)
+        # The next commit also covers the records that the partition's earlier owners processed.
+        if not message.error() and (start := _find_offset(message)):
+            self._inherit_partition(start)
 
-    def _record_group_offsets(self, offsets: Iterable[TopicPartition]) -> None:
-        for offset in offsets:
-            if not offset.error and offset.offset >= 0:
-                self._record_position(get_current_context(), offset, self._group_history)
+    def _record_message(self, context: DependencyContext, message: Message) -> None:
+        start, error = _find_offset(message), message.error()
+        if start and not error:
+            end = TopicPartition(start.topic, start.partition, start.offset + 1)
+            self._record_position(context, end, self._read_history)
+            self._record_message_token(context, start.topic, message)
+        elif start and error and error.code() == KafkaError._PARTITION_EOF:
+            self._record_position(context, start, self._read_history)
+
+    def _record_message_token(
+        self, context: DependencyContext, topic: str, message: Message
+    ) -> None:
+        """Add what the record depends on, because ``topic`` may not be backed up.
+
+        An old record's dependencies precede every closure that is still running.
+        """
+        if message.timestamp()[1] < (time.time() - CARRIED_RETENTION_S) * 1000:
+            return
+        if isinstance(encoded := dict(message.headers() or []).get(TOKEN_HEADER), bytes):
+            # The backup counts that record, or else the reader's next write, as untracked.
+            with suppress(InvalidTokenError):
+                context.add_carried_dependencies(
+                    DependencyToken.decode_bytes(encoded), self._positions.create_destination(topic)
+                )
+
+    def _record_own_commits(self, offsets: Iterable[TopicPartition]) -> None:
+        for offset in _select_valid(offsets):
+            self._inherit_partition(offset)
+            self._record_position(get_current_context(), offset, self._group_history)
+
+    def _inherit_partition(self, start: TopicPartition) -> None:
+        if (start.topic, start.partition) not in self._inherited_partitions:
+            self._inherited_partitions.add((start.topic, start.partition))
+            if start.offset > 0:
+                self._record_observed_offset(start)
+
+    def _forget_partitions(self, partitions: Iterable[TopicPartition]) -> None:
+        self._inherited_partitions -= {(each.topic, each.partition) for each in partitions}
+
+    def _record_observed_offset(self, offset: TopicPartition) -> None:
+        """Record an offset that any member can have committed, after effects that are unknown."""
+        history = _OBSERVED_GROUP_BIT | self._group_history
+        self._record_position(get_current_context(), offset, history)
 
     def _record_position(
         self, context: DependencyContext, end: TopicPartition, history: int
@@ -223,3 +314,14 @@ class TrackedConsumer(Consumer):
             context.add_dependency(position)
         else:
             context.record_omission()
+
+
+def _select_valid(offsets: Iterable[TopicPartition]) -> list[TopicPartition]:
+    return [offset for offset in offsets if not offset.error and offset.offset >= 0]
+
+
+def _find_offset(message: Message) -> TopicPartition | None:
+    topic, partition, offset = message.topic(), message.partition(), message.offset()
+    if not topic or partition is None or offset is None or offset < 0:
+        return None
+    return TopicPartition(topic, partition, offset)

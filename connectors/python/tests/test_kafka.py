@@ -1,10 +1,13 @@
 """Tests the Kafka wrappers against librdkafka's in-process broker."""
 
 import unittest
+from contextlib import closing
+
+from confluent_kafka import TopicPartition
 
 from crosscut import DependencyContext
-from crosscut.kafka import TrackedProducer
-from crosscut.tokens import Position
+from crosscut.kafka import TOKEN_HEADER, TrackedConsumer, TrackedProducer
+from crosscut.tokens import DependencyToken, Position
 
 
 class KafkaTest(unittest.TestCase):
@@ -29,3 +32,55 @@ class KafkaTest(unittest.TestCase):
         (position,) = token.dependencies
         assert isinstance(position, Position)
         self.assertEqual(position.position, 3)
+
+    def test_each_topic_and_its_reader_get_a_carried_dependency(self) -> None:
+        context = self.enterContext(DependencyContext().make_current())
+        row = Position(1, 0, 100)
+        context.add_dependency(row)
+        producer = TrackedProducer({"test.mock.num.brokers": 1, "log_level": 0})
+        for topic in ("audit", "settlements"):
+            producer.produce(topic, b"value", partition=0)
+            producer.flush()
+
+        with DependencyContext().make_current() as reader, open_consumer(producer) as consumer:
+            consumer.assign([TopicPartition("settlements", 0, 0)])
+            message = consumer.poll(60)
+
+        assert message is not None
+        header = dict(message.headers() or [])[TOKEN_HEADER]
+        assert isinstance(header, bytes)
+        self.assertIn(row, DependencyToken.decode_bytes(header).dependencies)
+        self.assertIn(row, reader.get_token().carried_dependencies)
+
+    def test_commits_of_other_members_have_their_own_history(self) -> None:
+        producer = TrackedProducer({"test.mock.num.brokers": 1, "log_level": 0})
+        for _ in range(2):
+            producer.produce("payments", b"value", partition=0)
+        producer.flush()
+        with open_consumer(producer) as owner:
+            owner.commit(offsets=[TopicPartition("payments", 0, 1)], asynchronous=False)
+
+        for is_next_owner in (False, True):
+            with DependencyContext().make_current() as reader, open_consumer(producer) as consumer:
+                if is_next_owner:
+                    consumer.assign([TopicPartition("payments", 0)])
+                    self.assertIsNotNone(consumer.poll(60))
+                else:
+                    consumer.committed([TopicPartition("payments", 0)], 60)
+            positions = [
+                (each.history, each.position)
+                for each in reader.get_token().dependencies
+                if isinstance(each, Position) and each.history > 1
+            ]
+            self.assertEqual(positions, [(1 << 49 | 170848535914785, 1)])
+
+
+def open_consumer(producer: TrackedProducer) -> closing[TrackedConsumer]:
+    """Connect to the broker of ``producer``."""
+    (broker,) = producer.list_topics(timeout=60).brokers.values()
+    settings = {
+        "bootstrap.servers": f"{broker.host}:{broker.port}",
+        "group.id": "settlement",
+        "enable.auto.commit": False,
+    }
+    return closing(TrackedConsumer(settings))

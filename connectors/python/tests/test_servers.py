@@ -6,21 +6,24 @@ then requires all of those in a restored cut, where only the writes' tokens can 
 
 import io
 import os
+import threading
+import time
 import unittest
 import uuid
 from contextlib import closing
 from typing import Any
+from unittest import mock
 
 import boto3
 import psycopg
 from botocore.exceptions import ClientError
-from confluent_kafka import TopicPartition
+from confluent_kafka import KafkaException, TopicPartition
 
 from crosscut import DependencyContext
 from crosscut.kafka import TrackedConsumer, TrackedProducer
 from crosscut.postgres import TrackedConnection
 from crosscut.s3 import S3Tracker
-from crosscut.tokens import Item, Position
+from crosscut.tokens import DependencyToken, Item, Position
 
 BUCKET = "receipts"
 TOPIC = "payments"
@@ -98,15 +101,93 @@ class ServerTest(unittest.TestCase):
         query = "SELECT count(*) FROM payment WHERE id = 'python rolled back'"
         self.assertEqual(ledger.execute(query).fetchone(), (0,))
 
+    def test_error_of_one_thread_undoes_no_acknowledged_statement_of_another(self) -> None:
+        ledger = self.connect_ledger(autocommit=True)
+        ledger.execute(INSERT, ["python thread conflict"])
+        other = threading.Thread(target=ledger.execute, args=(INSERT, ["python other thread"]))
+
+        execute_sql = ledger._execute_sql
+
+        def run_other_after_begin(query: str) -> list[str]:
+            row = execute_sql(query)
+            if query == "BEGIN" and other.ident is None:
+                other.start()
+                # It returns only if it has run inside this thread's transaction block.
+                other.join(0.5)
+            return row
+
+        with (
+            mock.patch.object(ledger, "_execute_sql", run_other_after_begin),
+            self.assertRaises(psycopg.errors.UniqueViolation),
+        ):
+            ledger.execute(INSERT, ["python thread conflict"])
+        other.join()
+
+        query = "SELECT count(*) FROM payment WHERE id = 'python other thread'"
+        self.assertEqual(ledger.execute(query).fetchone(), (1,))
+
+    def test_lock_before_the_first_query_gives_the_newest_data(self) -> None:
+        ledger = self.connect_ledger()
+        ledger.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+        other = self.connect_ledger(autocommit=True)
+        for statement in ("SET CONSTRAINTS ALL DEFERRED", "COMMIT AND CHAIN", "SHOW ALL; SHOW ALL"):
+            with self.subTest(statement):
+                ledger.execute(statement)
+                other.execute(INSERT, [f"python {statement}"])
+                ledger.execute("LOCK TABLE payment IN ACCESS SHARE MODE")
+                query = "SELECT count(*) FROM payment WHERE id = %s"
+                self.assertEqual(ledger.execute(query, [f"python {statement}"]).fetchone(), (1,))
+            ledger.rollback()
+
+    def test_fetch_of_a_named_cursor_adds_a_position(self) -> None:
+        ledger = self.connect_ledger()
+        other = self.connect_ledger(autocommit=True)
+        for index, fetch in enumerate((lambda cursor: cursor.fetchone(), next)):
+            with ledger.cursor("named") as cursor:
+                cursor.execute("SELECT 1")
+                with DependencyContext().make_current() as writer:
+                    other.execute(INSERT, [f"python fetch {index}"])
+                self.assertEqual(fetch(cursor), (1,))
+            written = writer.get_token().dependencies[0]
+            assert isinstance(written, Position)
+            self.assertGreaterEqual(self.assert_only_position().position, written.position)
+
+    def test_notification_handler_runs_with_an_incomplete_token(self) -> None:
+        ledger = self.connect_ledger(autocommit=True)
+        tokens: list[DependencyToken] = []
+        ledger.add_notify_handler(lambda _: tokens.append(self.context.get_token()))
+        ledger.execute("LISTEN payments")
+
+        ledger.execute(f"WITH row AS ({INSERT}) SELECT pg_notify(%s, NULL)", ["notify", "payments"])
+
+        self.assertEqual([token.is_complete for token in tokens], [False])
+
+    def test_failed_record_makes_the_commit_ask_for_an_abort(self) -> None:
+        producer = TrackedProducer({**self.kafka_settings, "transactional.id": "python failure"})
+        producer.init_transactions()
+        producer.begin_transaction()
+        # The broker refuses a time that is over an hour ahead.
+        producer.produce(TOPIC, "refused", timestamp=int(time.time() + 86400) * 1000)
+        producer.flush()
+
+        with self.assertRaises(KafkaException) as raised:
+            producer.commit_transaction()
+
+        self.assertTrue(raised.exception.args[0].txn_requires_abort())
+        producer.abort_transaction()
+
     def test_replies_without_a_position_make_the_token_incomplete(self) -> None:
         ledger = self.connect_ledger(autocommit=True)
         with ledger.transaction(), ledger.cursor("named") as cursor:
             self.assertEqual(cursor.execute("SELECT 1").fetchall(), [(1,)])
         self.assert_only_position()
 
-        self.assertEqual(next(ledger.cursor().stream("SELECT generate_series(1, 3)")), (1,))
+        rows = ledger.cursor().stream("SELECT generate_series(1, 3)")
+        self.assertEqual(next(rows), (1,))
 
         self.assertFalse(self.context.get_token().is_complete)
+        self.assertEqual(list(rows), [(2,), (3,)])
+        self.assert_only_position()
         with self.assertRaisesRegex(psycopg.NotSupportedError, "pipeline"):
             ledger.pipeline()
 
@@ -135,7 +216,8 @@ class ServerTest(unittest.TestCase):
                 consumer.commit(message=message, asynchronous=False)
                 self.connect_ledger(autocommit=True).execute("SELECT 1")
         self.assertIn(Position(sent.stream_id, 1, sent.position), reader.get_token().dependencies)
-        self.assertEqual(len(reader.get_token().dependencies), 3)
+        # The others are the consumer's commit, the commits of earlier owners, and the ledger.
+        self.assertEqual(len(reader.get_token().dependencies), 3 + (sent.position > 1))
         with self.assertRaisesRegex(ValueError, "acks=all"):
             TrackedProducer({**self.kafka_settings, "acks": 1})
 

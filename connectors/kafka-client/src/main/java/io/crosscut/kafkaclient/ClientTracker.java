@@ -1,19 +1,24 @@
 package io.crosscut.kafkaclient;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.externalclient.InvalidDependencyTokenException;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.externalclient.StreamIds;
+import io.crosscut.externalclient.WriteDestination;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
 
 /** The state that a tracked producer or consumer shares with its {@link TrackingInterceptor}. */
@@ -23,21 +28,28 @@ final class ClientTracker {
   private final Supplier<DependencyContext> contextSupplier;
   private final Map<String, Object> configs;
   private final Map<TopicPartition, Long> streamIds = new ConcurrentHashMap<>();
+  private final Map<Long, String> topicsByStreamId = new ConcurrentHashMap<>();
+  private final Map<String, WriteDestination> destinationsByTopic = new ConcurrentHashMap<>();
   private final long readHistory;
-  private final long groupHistory;
+  private final @Nullable GroupTracker group;
   private volatile @Nullable String clusterId;
 
   ClientTracker(Map<?, ?> configs, Supplier<DependencyContext> contextSupplier) {
     this.contextSupplier = contextSupplier;
     this.configs = new HashMap<>();
+    if (configs instanceof Properties properties) {
+      // Only these methods show the defaults of a Properties.
+      for (Object key : Collections.list(properties.propertyNames())) {
+        this.configs.put(key.toString(), properties.getProperty(key.toString()));
+      }
+    }
     configs.forEach((key, value) -> this.configs.put(key.toString(), value));
     readHistory =
         "read_committed".equals(getSetting(ConsumerConfig.ISOLATION_LEVEL_CONFIG))
             ? KafkaDependencies.COMMITTED_HISTORY
             : KafkaDependencies.LOG_HISTORY;
-    groupHistory =
-        KafkaDependencies.computeGroupHistory(
-            requireNonNullElse(getSetting(ConsumerConfig.GROUP_ID_CONFIG), ""));
+    String groupId = getSetting(ConsumerConfig.GROUP_ID_CONFIG);
+    group = groupId == null ? null : new GroupTracker(this, groupId);
   }
 
   /** Returns the application's settings, with the interceptor before any of its own. */
@@ -67,7 +79,26 @@ final class ClientTracker {
     if (reportedId != null && !reportedId.equals(clusterId)) {
       clusterId = reportedId;
       streamIds.clear();
+      topicsByStreamId.clear();
     }
+  }
+
+  /** Returns null for a client without {@code group.id}. */
+  @Nullable GroupTracker getGroup() {
+    return group;
+  }
+
+  /** The cluster's id can be unknown before the first send, so its address identifies it. */
+  WriteDestination getDestination(String topic) {
+    return destinationsByTopic.computeIfAbsent(
+        topic,
+        key ->
+            new WriteDestination(
+                StreamIds.computeStreamId(
+                    "kafka-topic",
+                    String.valueOf(getSetting(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)),
+                    topic),
+                dependency -> topic.equals(topicsByStreamId.get(dependency.streamId()))));
   }
 
   /** Returns null if the cluster has reported no id. */
@@ -80,27 +111,45 @@ final class ClientTracker {
     long streamId =
         streamIds.computeIfAbsent(
             partition,
-            key -> KafkaDependencies.computeStreamId(knownId, key.topic(), key.partition()));
+            key -> {
+              long id = KafkaDependencies.computeStreamId(knownId, key.topic(), key.partition());
+              topicsByStreamId.put(id, key.topic());
+              return id;
+            });
     return new PositionDependency(streamId, history, position);
   }
 
   /** Records that the application has seen the records of {@code partition} below an offset. */
   void recordRead(DependencyContext context, TopicPartition partition, long endOffset) {
-    addDependency(context, createDependency(partition, readHistory, endOffset));
+    recordPosition(context, partition, readHistory, endOffset);
   }
 
-  /** A value of {@code offsets} is null if the group has no offset for that partition. */
-  void recordGroupOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) {
-    offsets.forEach(
-        (partition, offset) -> {
-          if (offset != null) {
-            addDependency(getContext(), createDependency(partition, groupHistory, offset.offset()));
-          }
-        });
+  /**
+   * Adds what a consumed record depends on, because no cut reads its token if {@code topic} is not
+   * backed up. An old record's dependencies precede every closure that is still running.
+   */
+  void recordRecordToken(
+      DependencyContext context, String topic, long timestampMs, @Nullable Headers headers) {
+    if (headers == null
+        || timestampMs
+            < System.currentTimeMillis() - DependencyContext.CARRIED_RETENTION.toMillis()) {
+      return;
+    }
+    Header header = headers.lastHeader(KafkaDependencies.TOKEN_HEADER);
+    if (header == null || header.value() == null) {
+      return;
+    }
+    try {
+      context.addCarriedDependencies(
+          DependencyToken.decodeBytes(header.value()), getDestination(topic));
+    } catch (InvalidDependencyTokenException e) {
+      // The backup counts that record, or else the reader's next write, as untracked.
+    }
   }
 
-  private static void addDependency(
-      DependencyContext context, @Nullable PositionDependency dependency) {
+  void recordPosition(
+      DependencyContext context, TopicPartition partition, long history, long position) {
+    PositionDependency dependency = createDependency(partition, history, position);
     if (dependency == null) {
       context.recordOmission();
     } else {

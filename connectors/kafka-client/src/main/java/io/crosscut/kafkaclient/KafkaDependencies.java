@@ -17,6 +17,9 @@ public final class KafkaDependencies {
   /** The {@code history} of a position that also requires the commits of those records. */
   public static final long COMMITTED_HISTORY = 1;
 
+  /** Exceeds every result of {@link #computeGroupHistory}. */
+  public static final long OBSERVED_GROUP_BIT = 1L << 49;
+
   private KafkaDependencies() {}
 
   /** Returns the stream id of one partition. */
@@ -24,9 +27,20 @@ public final class KafkaDependencies {
     return StreamIds.computeStreamId("kafka", clusterId, topic, Integer.toString(partition));
   }
 
-  /** Returns the {@code history} of a position that requires an offset commit of the group. */
+  /**
+   * Returns the {@code history} of a position that requires an offset commit of the group. The
+   * context that has it also has that commit's effects.
+   */
   public static long computeGroupHistory(String groupId) {
     return 2 + (StreamIds.computeStreamId("kafka-group", groupId) >>> 16);
+  }
+
+  /**
+   * Returns the {@code history} of a position that requires the group's commits up to that offset,
+   * whose effects the context does not know.
+   */
+  public static long computeObservedGroupHistory(String groupId) {
+    return OBSERVED_GROUP_BIT | computeGroupHistory(groupId);
   }
 
   /** Names the commit of the transaction whose first record in a partition has {@code offset}. */

@@ -3,13 +3,20 @@ package io.crosscut.kafkaclient;
 import io.crosscut.externalclient.DependencyContext;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordDeserializationException;
+import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +26,22 @@ import org.jspecify.annotations.Nullable;
  * too.
  */
 public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
+  /** Only an offset of the log is certain to exist, so only it may be a dependency on records. */
+  private enum Origin {
+    APPLICATION,
+    GROUP,
+    LOG
+  }
+
+  private record FetchPosition(long offset, Origin origin) {}
+
+  /** Lets a consumer find its group's coordinator. */
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(5);
+
   private final ClientTracker tracker;
+
+  /** The last position of each partition whose origin is known. */
+  private final Map<TopicPartition, FetchPosition> knownPositions = new HashMap<>();
 
   /** Takes the settings of a {@link KafkaConsumer}, as a map or as {@code Properties}. */
   public TrackedConsumer(Map<?, ?> configs) {
@@ -49,6 +71,10 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
       @Nullable Deserializer<V> valueDeserializer) {
     super(tracker.createClientConfigs(), keyDeserializer, valueDeserializer);
     this.tracker = tracker;
+    GroupTracker group = tracker.getGroup();
+    if (group != null) {
+      group.setMetadataSupplier(this::groupMetadata);
+    }
   }
 
   /** Returns a new context that depends only on {@code record}. Any thread may call it. */
@@ -56,7 +82,86 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
     DependencyContext context = new DependencyContext();
     tracker.recordRead(
         context, new TopicPartition(record.topic(), record.partition()), record.offset() + 1);
+    tracker.recordRecordToken(context, record.topic(), record.timestamp(), record.headers());
     return context;
+  }
+
+  /** The interceptor records the result. It does not see a record that an exception reveals. */
+  @Override
+  public ConsumerRecords<K, V> poll(Duration timeout) {
+    GroupTracker group = tracker.getGroup();
+    try {
+      ConsumerRecords<K, V> records = super.poll(timeout);
+      if (group != null) {
+        group.checkGeneration();
+      }
+      return records;
+    } catch (RecordDeserializationException e) {
+      DependencyContext context = tracker.getContext();
+      tracker.recordRead(context, e.topicPartition(), e.offset() + 1);
+      tracker.recordRecordToken(context, e.topicPartition().topic(), e.timestamp(), e.headers());
+      if (group != null) {
+        group.recordConsumed(e.topicPartition(), e.offset());
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void assign(Collection<TopicPartition> partitions) {
+    super.assign(partitions);
+    GroupTracker group = tracker.getGroup();
+    if (group != null) {
+      group.forgetAssignment();
+    }
+  }
+
+  @Override
+  public void seek(TopicPartition partition, long offset) {
+    super.seek(partition, offset);
+    knownPositions.put(partition, new FetchPosition(offset, Origin.APPLICATION));
+  }
+
+  @Override
+  public void seek(TopicPartition partition, OffsetAndMetadata offset) {
+    super.seek(partition, offset);
+    knownPositions.put(partition, new FetchPosition(offset.offset(), Origin.APPLICATION));
+  }
+
+  @Override
+  public long position(TopicPartition partition) {
+    return recordFetchPosition(partition, super.position(partition));
+  }
+
+  @Override
+  public long position(TopicPartition partition, Duration timeout) {
+    return recordFetchPosition(partition, super.position(partition, timeout));
+  }
+
+  @Override
+  public OptionalLong currentLag(TopicPartition partition) {
+    OptionalLong lag = super.currentLag(partition);
+    if (lag.isPresent()) {
+      runLookup(
+          () ->
+              tracker.recordRead(
+                  tracker.getContext(),
+                  partition,
+                  super.position(partition, Duration.ZERO) + lag.getAsLong()));
+    }
+    return lag;
+  }
+
+  @Override
+  public Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+      Map<TopicPartition, Long> timestamps) {
+    return recordFoundOffsets(super.offsetsForTimes(timestamps));
+  }
+
+  @Override
+  public Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+      Map<TopicPartition, Long> timestamps, Duration timeout) {
+    return recordFoundOffsets(super.offsetsForTimes(timestamps, timeout));
   }
 
   @Override
@@ -83,8 +188,64 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
 
   private Map<TopicPartition, OffsetAndMetadata> recordGroupOffsets(
       Map<TopicPartition, OffsetAndMetadata> offsets) {
-    tracker.recordGroupOffsets(offsets);
+    GroupTracker group = tracker.getGroup();
+    offsets.forEach(
+        (partition, offset) -> {
+          if (group != null && offset != null) {
+            group.recordObservedOffset(partition, offset.offset());
+          }
+        });
     return offsets;
+  }
+
+  private Map<TopicPartition, OffsetAndTimestamp> recordFoundOffsets(
+      Map<TopicPartition, OffsetAndTimestamp> offsets) {
+    offsets.forEach(
+        (partition, found) -> {
+          if (found != null) {
+            tracker.recordRead(tracker.getContext(), partition, found.offset() + 1);
+          }
+        });
+    return offsets;
+  }
+
+  private long recordFetchPosition(TopicPartition partition, long offset) {
+    runLookup(
+        () -> {
+          FetchPosition position = knownPositions.get(partition);
+          if (position == null || position.offset != offset) {
+            position = new FetchPosition(offset, findOrigin(partition, offset));
+            knownPositions.put(partition, position);
+          }
+          GroupTracker group = tracker.getGroup();
+          if (position.origin == Origin.LOG) {
+            tracker.recordRead(tracker.getContext(), partition, offset);
+          } else if (position.origin == Origin.GROUP && group != null) {
+            group.recordObservedOffset(partition, offset);
+          }
+        });
+    return offset;
+  }
+
+  private Origin findOrigin(TopicPartition partition, long offset) {
+    GroupTracker group = tracker.getGroup();
+    if (group == null || group.hasConsumed(partition)) {
+      return Origin.LOG;
+    }
+    OffsetAndMetadata committed = super.committed(Set.of(partition), LOOKUP_TIMEOUT).get(partition);
+    return committed != null && committed.offset() == offset ? Origin.GROUP : Origin.LOG;
+  }
+
+  /** Runs a call of the wrapper's own, whose failure the application must not get. */
+  private void runLookup(Runnable lookup) {
+    try {
+      lookup.run();
+    } catch (KafkaException e) {
+      tracker.getContext().recordOmission();
+      if (e instanceof WakeupException) {
+        wakeup();
+      }
+    }
   }
 
   private Map<TopicPartition, Long> recordEndOffsets(Map<TopicPartition, Long> offsets) {

@@ -59,14 +59,18 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
       ClientTracker tracker,
       @Nullable Serializer<K> keySerializer,
       @Nullable Serializer<V> valueSerializer) {
-    super(tracker.createClientConfigs(), keySerializer, valueSerializer);
+    super(
+        createConfigs(tracker),
+        wrapSerializer(tracker, keySerializer),
+        wrapSerializer(tracker, valueSerializer));
     this.tracker = tracker;
   }
 
   @Override
   public Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback) {
     DependencyContext context = tracker.getContext();
-    DependencyContext.PendingWrite write = context.startWrite();
+    DependencyContext.PendingWrite write =
+        context.startWrite(tracker.getDestination(record.topic()));
     TransactionTracker openTransaction = transaction;
     // Kafka runs this callback before it completes the future.
     Callback trackingCallback =
@@ -81,7 +85,7 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
     Future<RecordMetadata> result =
         super.send(copyWithToken(record, write.getToken()), trackingCallback);
     if (openTransaction != null) {
-      openTransaction.recordSend(write.getToken());
+      openTransaction.recordSend(record.topic(), write.getToken());
     }
     return result;
   }
@@ -125,15 +129,9 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
   public void commitTransaction() {
     DependencyContext context = tracker.getContext();
     TransactionTracker openTransaction = transaction;
-    if (openTransaction != null && openTransaction.startCommit(context.getToken())) {
-      // If this record fails, so does the commit.
-      Future<RecordMetadata> unused =
-          send(
-              new ProducerRecord<>(
-                  KafkaDependencies.COMMIT_TOKEN_TOPIC, commitTokenPartition, null, null));
-      // The client's sender thread checks for unsent records before it takes its next request. If
-      // it is descheduled in between, the commit overtakes this record and succeeds without it.
-      flush();
+    if (openTransaction != null) {
+      storeCommitToken(context, openTransaction);
+      openTransaction.recordCommitStart();
     }
     super.commitTransaction();
     transaction = null;
@@ -146,6 +144,23 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
   public void abortTransaction() {
     super.abortTransaction();
     transaction = null;
+  }
+
+  /** The application can repeat a commit after an exception of this method. */
+  private void storeCommitToken(DependencyContext context, TransactionTracker openTransaction) {
+    if (openTransaction.needsTokenRecord(
+        topic -> context.startWrite(tracker.getDestination(topic)).getToken())) {
+      // If this record fails, so does the commit.
+      Future<RecordMetadata> unused =
+          send(
+              new ProducerRecord<>(
+                  KafkaDependencies.COMMIT_TOKEN_TOPIC, commitTokenPartition, null, null));
+    }
+    if (openTransaction.hasTokenRecord()) {
+      // The client's sender thread checks for unsent records before it takes its next request. If
+      // it is descheduled in between, the commit overtakes this record and succeeds without it.
+      flush();
+    }
   }
 
   private void recordAcknowledgement(
@@ -166,7 +181,7 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
       return;
     }
     if (openTransaction != null) {
-      openTransaction.recordAcknowledgement(position);
+      openTransaction.recordAcknowledgement(metadata.topic(), position);
     }
     write.recordAcknowledgement(position);
   }
@@ -186,6 +201,25 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
         .remove(KafkaDependencies.TOKEN_HEADER)
         .add(KafkaDependencies.TOKEN_HEADER, token.encodeBytes());
     return copy;
+  }
+
+  private static Map<String, Object> createConfigs(ClientTracker tracker) {
+    Map<String, Object> configs = tracker.createClientConfigs();
+    if (isTransactional(tracker)) {
+      TokenSkippingSerializer.replaceSerializers(configs);
+    }
+    return configs;
+  }
+
+  private static <T> @Nullable Serializer<T> wrapSerializer(
+      ClientTracker tracker, @Nullable Serializer<T> serializer) {
+    return serializer != null && isTransactional(tracker)
+        ? new TokenSkippingSerializer<>(serializer)
+        : serializer;
+  }
+
+  private static boolean isTransactional(ClientTracker tracker) {
+    return tracker.getSetting(ProducerConfig.TRANSACTIONAL_ID_CONFIG) != null;
   }
 
   private static ClientTracker createTracker(

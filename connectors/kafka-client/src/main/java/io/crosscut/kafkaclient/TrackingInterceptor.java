@@ -2,6 +2,7 @@ package io.crosscut.kafkaclient;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crosscut.externalclient.DependencyContext;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
@@ -53,8 +54,16 @@ public final class TrackingInterceptor<K, V>
     for (TopicPartition partition : records.partitions()) {
       List<ConsumerRecord<K, V>> consumed = records.records(partition);
       if (!consumed.isEmpty()) {
-        long endOffset = consumed.get(consumed.size() - 1).offset() + 1;
-        getTracker().recordRead(getTracker().getContext(), partition, endOffset);
+        DependencyContext context = getTracker().getContext();
+        getTracker().recordRead(context, partition, consumed.get(consumed.size() - 1).offset() + 1);
+        for (ConsumerRecord<K, V> record : consumed) {
+          getTracker()
+              .recordRecordToken(context, record.topic(), record.timestamp(), record.headers());
+        }
+        GroupTracker group = getTracker().getGroup();
+        if (group != null) {
+          group.recordConsumed(partition, consumed.get(0).offset());
+        }
       }
     }
     return records;
@@ -62,7 +71,7 @@ public final class TrackingInterceptor<K, V>
 
   @Override
   public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {
-    getTracker().recordGroupOffsets(offsets);
+    requireNonNull(getTracker().getGroup()).recordCommits(offsets);
   }
 
   @Override

@@ -33,6 +33,19 @@ class KafkaClientTest {
   }
 
   @Test
+  void defaultsOfAPropertiesApply() {
+    Properties defaults = new Properties();
+    defaults.setProperty("isolation.level", "read_committed");
+    defaults.setProperty("max.poll.records", "1");
+    Properties settings = new Properties(defaults);
+    settings.put("max.poll.records", 2);
+
+    assertThat(new ClientTracker(settings, DependencyContext::new).createClientConfigs())
+        .containsEntry("isolation.level", "read_committed")
+        .containsEntry("max.poll.records", 2);
+  }
+
+  @Test
   void idsMatchTheDocumentedVectors() {
     assertThat(KafkaDependencies.computeStreamId("cluster", "payments", 3))
         .isEqualTo(0xf75eb6e0a9616970L);

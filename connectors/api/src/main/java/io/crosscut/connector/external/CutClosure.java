@@ -81,9 +81,20 @@ public interface CutClosure {
    * @param missing those that the service does not have: false tokens, or writes that it has lost
    * @param unverifiable those of which a lost write can neither be shown nor ruled out. Each counts
    *     as an untracked write (rule 22)
+   * @param needsNewProposals whether some of {@code unverifiable} name a write without a token that
+   *     followed {@link EndObserver#observeEnds}. The agent then repeats the closure, a few times
+   *     at most, because the next observation has that write
    */
   record MarkerExtension(
-      Marker marker, List<ExternalDependency> missing, List<ExternalDependency> unverifiable) {
+      Marker marker,
+      List<ExternalDependency> missing,
+      List<ExternalDependency> unverifiable,
+      boolean needsNewProposals) {
+    public MarkerExtension(
+        Marker marker, List<ExternalDependency> missing, List<ExternalDependency> unverifiable) {
+      this(marker, missing, unverifiable, false);
+    }
+
     public MarkerExtension(Marker marker, List<ExternalDependency> missing) {
       this(marker, missing, List.of());
     }

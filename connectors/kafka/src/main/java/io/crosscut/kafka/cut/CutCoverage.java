@@ -31,6 +31,12 @@ public final class CutCoverage implements MarkerContent {
         && position.history() > KafkaDependencies.COMMITTED_HISTORY;
   }
 
+  /** Returns whether {@code dependency} names commits whose effects its token need not have. */
+  public static boolean namesObservedCommits(ExternalDependency dependency) {
+    return dependency instanceof PositionDependency position
+        && (position.history() & KafkaDependencies.OBSERVED_GROUP_BIT) != 0;
+  }
+
   /**
    * Returns the offset that the partition's prefix must reach; {@link Long#MAX_VALUE} for an item
    * that is not an offset.
@@ -68,7 +74,7 @@ public final class CutCoverage implements MarkerContent {
               group ->
                   group.getValue().offset() >= position.position()
                       && KafkaDependencies.computeGroupHistory(group.getKey())
-                          == position.history());
+                          == (position.history() & ~KafkaDependencies.OBSERVED_GROUP_BIT));
     }
     return coversRecords(dependency, partition.prefix());
   }
@@ -83,7 +89,10 @@ public final class CutCoverage implements MarkerContent {
       return Presence.FOREIGN;
     }
     if (namesGroupOffset(dependency)) {
-      return coversDependency(dependency) ? Presence.PRESENT : Presence.DELAYED;
+      // A confirming cut has every earlier commit, and an observed offset need not name one.
+      return namesObservedCommits(dependency) || coversDependency(dependency)
+          ? Presence.PRESENT
+          : Presence.DELAYED;
     }
     long endOffset = getRequiredEndOffset(dependency);
     if (endOffset > partition.prefix().endOffset()) {

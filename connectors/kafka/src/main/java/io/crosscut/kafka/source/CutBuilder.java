@@ -155,6 +155,49 @@ final class CutBuilder {
         .toList();
   }
 
+  /**
+   * Returns those of {@code dependencies} that name another consumer's non-transactional commit
+   * which followed the base's observation. No token names its effects, so only a cut whose sources
+   * all propose after that commit may have it.
+   */
+  List<ExternalDependency> selectUnobservedCommits(List<ExternalDependency> dependencies)
+      throws IOException {
+    if (dependencies.stream().noneMatch(CutCoverage::namesObservedCommits)) {
+      return List.of();
+    }
+    Map<PartitionId, Long> startOffsets = listReplayStarts(/* includesUndecided= */ false);
+    Map<PositionDependency, Long> lowestOffsets = new HashMap<>();
+    groupOffsets.scanAllCommits(
+        startOffsets,
+        session.getClient().readOffsets(startOffsets.keySet(), OffsetKind.HIGH_WATERMARK),
+        (log, commit, batch) -> {
+          long appliedOffset = appliedOffsets.getOrDefault(log, 0L);
+          if (commit.value() == null
+              || batch.hasTransactionalData()
+              || commit.logOffset() < appliedOffset) {
+            return;
+          }
+          // An idle consumer repeats its last commit.
+          CutState.GroupOffset included =
+              groupOffsets.getOffsets(commit.partition()).get(commit.group());
+          if (included == null
+              || included.logOffset() >= appliedOffset
+              || included.offset() != commit.value().offset()) {
+            lowestOffsets.merge(nameObservedCommit(commit, 0), commit.value().offset(), Math::min);
+          }
+        });
+    List<ExternalDependency> unobserved = new ArrayList<>();
+    for (ExternalDependency dependency : dependencies) {
+      if (dependency instanceof PositionDependency(long streamId, long history, long offset)) {
+        Long lowestOffset = lowestOffsets.get(new PositionDependency(streamId, history, 0));
+        if (lowestOffset != null && lowestOffset <= offset) {
+          unobserved.add(dependency);
+        }
+      }
+    }
+    return unobserved;
+  }
+
   private void raiseToHighWatermarks(Map<PartitionId, Long> highWatermarks) throws IOException {
     long backlog =
         highWatermarks.values().stream().mapToLong(Long::longValue).sum() - base.sumEndOffsets();
@@ -221,7 +264,8 @@ final class CutBuilder {
   /**
    * Includes exactly the commits that {@code dependencies} name. The log's earlier commits are of
    * other consumers, whose effects the cut may lack. A commit that is not found was replaced by a
-   * lower offset, so it is not missing.
+   * lower offset, so it is not missing. An observed commit is included only if it is transactional,
+   * because then its transaction stores its dependencies.
    */
   private void includeGroupOffsets(
       Set<ExternalDependency> dependencies, Map<PartitionId, Long> highWatermarks)
@@ -237,8 +281,14 @@ final class CutBuilder {
         startOffsets,
         highWatermarks,
         (log, commit, batch) -> {
-          if (commit.value() == null
-              || !unseen.remove(nameCommit(commit, commit.value().offset()))) {
+          if (commit.value() == null) {
+            return;
+          }
+          boolean isOwn = unseen.remove(nameCommit(commit, commit.value().offset()));
+          boolean isObserved =
+              batch.hasTransactionalData()
+                  && unseen.remove(nameObservedCommit(commit, commit.value().offset()));
+          if (!isOwn && !isObserved) {
             return;
           }
           if (batch.hasTransactionalData()) {
@@ -262,6 +312,13 @@ final class CutBuilder {
     return new PositionDependency(
         CutCoverage.computeStreamId(base.clusterId(), commit.partition()),
         KafkaDependencies.computeGroupHistory(commit.group()),
+        Math.max(0, offset));
+  }
+
+  private PositionDependency nameObservedCommit(OffsetCommit commit, long offset) {
+    return new PositionDependency(
+        CutCoverage.computeStreamId(base.clusterId(), commit.partition()),
+        KafkaDependencies.computeObservedGroupHistory(commit.group()),
         Math.max(0, offset));
   }
 

@@ -37,6 +37,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,6 +222,12 @@ public final class KafkaSource
   }
 
   @Override
+  public Set<Long> refreshStreamIds() throws IOException {
+    var _ = getSession().refreshLayout();
+    return listStreamIds();
+  }
+
+  @Override
   public DependencyCursor openDependencyCursor(Marker start, Marker end) throws IOException {
     return new TokenCursor(this, CutCodec.decodeMarker(start), CutCodec.decodeMarker(end));
   }
@@ -232,15 +239,25 @@ public final class KafkaSource
     CutCoverage coverage = new CutCoverage(state);
     List<ExternalDependency> uncovered =
         required.stream().filter(dependency -> !coverage.coversDependency(dependency)).toList();
-    if (uncovered.isEmpty()) {
-      return new MarkerExtension(proposed, List.of(), listUnverifiable(state, coverage, required));
-    }
     List<ExternalDependency> missing = new ArrayList<>();
-    CutState extended = new CutBuilder(getSession(), state).buildExtension(uncovered, missing);
+    CutState extended =
+        uncovered.isEmpty()
+            ? state
+            : new CutBuilder(getSession(), state).buildExtension(uncovered, missing);
+    List<ExternalDependency> unobserved =
+        new CutBuilder(getSession(), state).selectUnobservedCommits(required);
     return new MarkerExtension(
-        CutCodec.encodeMarker(proposed.epoch(), extended, proposed.positions().size()),
+        uncovered.isEmpty()
+            ? proposed
+            : CutCodec.encodeMarker(proposed.epoch(), extended, proposed.positions().size()),
         missing,
-        listUnverifiable(extended, new CutCoverage(extended), required));
+        Stream.concat(
+                unobserved.stream(),
+                listUnverifiable(
+                    extended, uncovered.isEmpty() ? coverage : new CutCoverage(extended), required)
+                    .stream())
+            .toList(),
+        /* needsNewProposals= */ !unobserved.isEmpty());
   }
 
   /**

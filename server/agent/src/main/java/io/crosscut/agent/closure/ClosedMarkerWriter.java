@@ -49,6 +49,9 @@ public final class ClosedMarkerWriter implements MarkerWriter {
   /** A call to the source that exceeds the duration of its backlog by this counts as hung. */
   private static final long MAX_CALL_NANOS = MILLISECONDS.toNanos(1000);
 
+  /** Keeps a client from stopping the cuts with writes that each need new proposals. */
+  private static final int MAX_RESTART_COUNT = 3;
+
   /** One closure. Only the source thread uses {@code proposer}. */
   private static final class Closure {
     final ProposeMarker request;
@@ -74,6 +77,10 @@ public final class ClosedMarkerWriter implements MarkerWriter {
   /** The closures whose {@link ObserveEnds} waits for the source thread. */
   private final Set<Long> observingClosureIds = new HashSet<>();
 
+  /** Only the source thread uses this and {@link #restartCount}. */
+  private long restartedEpoch;
+
+  private int restartCount;
   private @Nullable Closure closure;
   private long joinId;
   private boolean isJoined;
@@ -355,8 +362,8 @@ public final class ClosedMarkerWriter implements MarkerWriter {
   }
 
   private boolean willAnswer(long closureId) {
-    return closure != null && closure.request.closureId() == closureId
-        ? closure.isStarted || follower.getAcceptedEpoch() < closure.request.firstEpoch()
+    return (closure != null && closure.request.closureId() == closureId)
+        ? (closure.isStarted || follower.getAcceptedEpoch() < closure.request.firstEpoch())
         : observingClosureIds.contains(closureId);
   }
 
@@ -435,7 +442,23 @@ public final class ClosedMarkerWriter implements MarkerWriter {
           new MarkerProposer(
               context.platform().clock(), context.source(), source, current.request, previous);
     }
-    return Optional.of(current.proposer.runRound(request, context.progress().shippedEpoch));
+    MarkerProposal proposal = current.proposer.runRound(request, context.progress().shippedEpoch);
+    return current.proposer.needsNewProposals() && countRestart(current.request.firstEpoch())
+        ? Optional.empty()
+        : Optional.of(proposal);
+  }
+
+  /** Runs on the source thread. Returns whether the closure from {@code firstEpoch} may restart. */
+  private boolean countRestart(long firstEpoch) {
+    if (firstEpoch != restartedEpoch) {
+      restartedEpoch = firstEpoch;
+      restartCount = 0;
+    }
+    if (restartCount == MAX_RESTART_COUNT) {
+      return false;
+    }
+    restartCount++;
+    return true;
   }
 
   /** Runs on the source thread. Compares the journal with the leader's last marker. */

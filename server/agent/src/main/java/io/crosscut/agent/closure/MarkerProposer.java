@@ -78,6 +78,7 @@ final class MarkerProposer {
   private @Nullable Scan scan;
   private List<Long> unreportedStreamIds;
   private boolean needsAllItems;
+  private boolean needsNewProposals;
   private ClosureFindings findings = ClosureFindings.NONE;
 
   /**
@@ -146,6 +147,11 @@ final class MarkerProposer {
     return proposal;
   }
 
+  /** Returns whether an extension has reported {@link MarkerExtension#needsNewProposals}. */
+  boolean needsNewProposals() {
+    return needsNewProposals;
+  }
+
   private void includeDependencies(List<ExternalDependency> required) throws IOException {
     if (required.isEmpty()) {
       return;
@@ -159,6 +165,7 @@ final class MarkerProposer {
         findings = findings.addMissingDependency(describeDependency(missing));
       }
     }
+    needsNewProposals |= extension.needsNewProposals();
   }
 
   private void raiseMarker(Marker raised) {

@@ -30,6 +30,30 @@ final class ClosureScenarioTest {
     assertThat(run.finishScenario().savedEpochs().listRanges()).hasSize(1);
   }
 
+  /** Without the restarts, the cut would count those dependencies as untracked. */
+  @Test
+  void repeatsAClosureThatNeedsNewProposals() throws IOException {
+    ExternalServer server = run.getServers().getFirst();
+    for (int round = 0; round < 2; round++) {
+      server.unobservedExtensionCount = 3;
+
+      simulation.runFor(Duration.ofSeconds(2));
+
+      assertThat(server.unobservedExtensionCount).isZero();
+    }
+    assertThat(run.finishScenario().savedEpochs().listRanges()).hasSize(1);
+  }
+
+  @Test
+  void sourcesThatAlwaysNeedNewProposalsStopNoCut() throws IOException {
+    run.getServers().forEach(server -> server.alwaysNeedsNewProposals = true);
+
+    simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(run.finishScenario().savedEpochs().listRanges()).hasSize(1);
+    assertThat(run.getMaxLossWindow()).isLessThan(Duration.ofSeconds(2));
+  }
+
   /** A request of a higher term is from coordinators that have since lost their disks. */
   @ParameterizedTest
   @CsvSource({"1, 1000", "3, 3000"})

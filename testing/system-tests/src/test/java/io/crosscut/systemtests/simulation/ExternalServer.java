@@ -47,6 +47,11 @@ final class ExternalServer {
   /** Each proposal lacks the stream's id, as if the stream had appeared just afterwards. */
   boolean listsStreamLate;
 
+  /** This many further extensions report their dependencies as newer than the observation. */
+  int unobservedExtensionCount;
+
+  boolean alwaysNeedsNewProposals;
+
   ExternalServer(String name, long streamId, boolean hasItems) {
     this.name = name;
     this.streamId = streamId;

@@ -214,8 +214,15 @@ final class ExternalSource implements Source, CutClosure {
         default -> missing.add(dependency);
       }
     }
+    boolean isUnobserved = server.unobservedExtensionCount > 0;
+    if (isUnobserved) {
+      server.unobservedExtensionCount--;
+    }
     return new MarkerExtension(
-        createContent(logLength, content.extraIds).encodeMarker(proposed.epoch()), missing);
+        createContent(logLength, content.extraIds).encodeMarker(proposed.epoch()),
+        missing,
+        isUnobserved ? required : List.of(),
+        isUnobserved || server.alwaysNeedsNewProposals);
   }
 
   @Override
