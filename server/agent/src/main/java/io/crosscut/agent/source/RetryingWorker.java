@@ -10,6 +10,7 @@ import io.crosscut.platform.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class RetryingWorker {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = SECONDS.toNanos(1);
   private static final int MAX_MESSAGE_LENGTH = 500;
+
+  /** The cause can change during a failure, and some messages differ in each attempt. */
+  private static final long MIN_LOG_INTERVAL_NANOS = SECONDS.toNanos(5);
 
   /** A failure has ended after this time without another. Restarting a session takes less. */
   private static final long RECOVERY_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -53,6 +57,8 @@ final class RetryingWorker {
 
   private @Nullable String failure;
   private long backoffNanos;
+  private @Nullable String loggedMessage;
+  private long loggedAtNanos;
 
   /** When a request last succeeded for the first time after a failure; null until one has. */
   private @Nullable Long recoveredAtNanos;
@@ -166,8 +172,14 @@ final class RetryingWorker {
           "the source has failed, so no cut is saved until a retry succeeds: {}",
           cause.getMessage(),
           cause.getCause());
+      recordLoggedFailure(cause);
       backoffNanos = MIN_BACKOFF_NANOS;
     } else {
+      if (!Objects.equals(cause.getMessage(), loggedMessage)
+          && clock.getMonotonicNanos() - loggedAtNanos >= MIN_LOG_INTERVAL_NANOS) {
+        LOGGER.error("the source still fails: {}", cause.getMessage());
+        recordLoggedFailure(cause);
+      }
       backoffNanos = Math.min((long) (backoffFactor * backoffNanos), MAX_BACKOFF_NANOS);
     }
     String message = String.valueOf(cause.getMessage());
@@ -176,6 +188,11 @@ final class RetryingWorker {
     backingOff = true;
     loop.schedule(
         backoffNanos, () -> thread.submit(() -> runTask(this::reconnectSource), Runnable::run));
+  }
+
+  private void recordLoggedFailure(SourceFailedException cause) {
+    loggedMessage = cause.getMessage();
+    loggedAtNanos = clock.getMonotonicNanos();
   }
 
   private Runnable reconnectSource() throws IOException {
