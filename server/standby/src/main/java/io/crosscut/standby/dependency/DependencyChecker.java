@@ -91,8 +91,9 @@ public final class DependencyChecker {
   private List<Long> epochsAfterGaps = List.of();
 
   /**
-   * The stored cuts that can be saved without their predecessor. The check of each covers all
-   * unsaved deltas, and that of any other cut only its own.
+   * The stored cuts that are checked without waiting for their predecessor. The check of one that
+   * can follow a gap covers all unsaved deltas. That of any other cut covers only its own, because
+   * it is saved only after its predecessor, which another group may check.
    */
   private final Set<Long> startEpochs = new TreeSet<>();
 
@@ -199,7 +200,9 @@ public final class DependencyChecker {
     } else if (!check.isReading) {
       check.isReading = true;
       long firstEpoch =
-          startEpochs.contains(epoch) ? writer.getDurableState().getWatermark().epoch() + 1 : epoch;
+          startEpochs.contains(epoch) && writer.getDurableState().view().canFollowGap(epoch)
+              ? writer.getDurableState().getWatermark().epoch() + 1
+              : epoch;
       Consumer<Optional<Dependencies>> callback =
           dependencies -> {
             check.isReading = false;

@@ -42,9 +42,6 @@ final class CutClosure {
    */
   boolean mayHaveUncheckedProof;
 
-  /** The check of the first cut after a move also covers its unsaved predecessors. */
-  final boolean finishesMove;
-
   private final ExpectedBackup expected;
   private final Map<ExpectedSource, Lineage.Prefix> content;
 
@@ -53,7 +50,6 @@ final class CutClosure {
     this.epoch = epoch;
     this.content = content;
     mayHaveUncheckedProof = expected.startsSeededGeneration(epoch);
-    finishesMove = expected.finishesMove(epoch);
   }
 
   /** Adds a write of {@code timeline} that the preceding cut lacks, and checks P2 for it. */

@@ -156,13 +156,6 @@ final class ExpectedBackup {
         .anyMatch(generation -> generation.firstEpoch() == epoch && !generation.startsEmpty());
   }
 
-  /** Returns whether cut {@code epoch} is a source's first in another group. */
-  boolean finishesMove(long epoch) {
-    return topology.listSourcesAt(epoch).stream()
-        .flatMap(source -> source.placement().assignments().stream().skip(1))
-        .anyMatch(assignment -> assignment.firstEpoch() == epoch);
-  }
-
   boolean isInCut(ExpectedSource source, long epoch) {
     return topology.listSourcesAt(epoch).stream()
         .anyMatch(history -> history.hasIdentity(source.timeline, source.name));

@@ -22,17 +22,15 @@ final class UntrackedCutChecker {
   private IntervalSet trackedEpochs = IntervalSet.EMPTY;
 
   private long previousEpoch;
-  private boolean hasEarlierCause;
 
   void addCut(CutClosure cut) {
     if (cut.hasUntrackedWrite && cut.epoch == previousEpoch + 1) {
       requiredEpochs = requiredEpochs.add(cut.epoch);
     } else if (cut.hasUntrackedWrite) {
       requiredGaps.add(IntervalSet.ofRange(previousEpoch + 1, cut.epoch));
-    } else if (!cut.mayHaveUncheckedProof && !(cut.finishesMove && hasEarlierCause)) {
+    } else if (!cut.mayHaveUncheckedProof) {
       trackedEpochs = trackedEpochs.add(cut.epoch);
     }
-    hasEarlierCause |= cut.hasUntrackedWrite || cut.mayHaveUncheckedProof;
     previousEpoch = cut.epoch;
   }
 

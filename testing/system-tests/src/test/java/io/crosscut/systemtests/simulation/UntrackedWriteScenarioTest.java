@@ -113,6 +113,29 @@ final class UntrackedWriteScenarioTest extends PaymentScenario {
         .isEqualTo(IntervalSet.ofRange(epoch, epoch));
   }
 
+  @Test
+  void firstCutAfterAMoveDoesNotCountTheWritesOfItsUnsavedPredecessors() {
+    sendsDependencies = true;
+    startWithoutClients(SystemParameters.createBuilder(), ClusterLayout.create(2, 1, 1, 1, 1));
+    WriteProof unsignedProof = removeMac(writeRow().replyProof);
+    // The database's share keeps the following cuts unsaved.
+    databaseAgent.getProcess().pause();
+    Write write = submitRecord(queue, region.getService(queue.name), HybridTimestamp.ZERO, 1);
+    write.proofs = List.of(unsignedProof);
+    awaitAcknowledgement(write);
+    simulation.runFor(SECOND);
+
+    assertThat(operator.tryMoveSource(queue, 2)).isTrue();
+    simulation.runFor(TIMEOUT);
+    databaseAgent.getProcess().resume();
+    assertThat(tryAwaitNewCut()).isTrue();
+
+    long firstEpoch = getHistory(queue).placement().getAssignmentEpoch();
+    assertThat(firstEpoch).isGreaterThan(write.replyClock.epoch());
+    assertThat(getUntrackedCuts().isEmpty()).isFalse();
+    assertThat(getUntrackedCuts().getLast()).isLessThan(firstEpoch);
+  }
+
   private void loseEachStandbyDisk() {
     for (String standby : region.config.standbys().stream().map(StandbyConfig::name).toList()) {
       assertThat(new DiskLossFaults(system).tryLoseStandbyDisk(simulation.getHost(standby)))
