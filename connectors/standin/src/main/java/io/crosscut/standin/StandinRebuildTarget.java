@@ -17,6 +17,7 @@ import io.crosscut.platform.storage.DataDirectory;
 import io.crosscut.standin.log.CommitLog;
 import io.crosscut.standin.service.RebuildResolver;
 import io.crosscut.standin.store.RestoredStore;
+import io.crosscut.standin.store.SessionStore;
 import io.crosscut.standinclient.ServiceDirectory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -207,6 +208,9 @@ final class StandinRebuildTarget implements RestoreTarget {
     ServiceDirectory services = ServiceDirectories.fromConfig(config);
     RebuildResolver.resolveTransactions(
         restored.getStore(), request.source().streams(), services.getShardStreams(), laterRecords);
+    // The backup has no session results, and clients know positions of the lost log only.
+    new SessionStore(restored.getStore()).raiseExpiredPosition(Long.MAX_VALUE);
+    restored.getStore().getWriter().writeBatch();
     restored.markComplete();
     RoutingGuard.updateRouting(disk, directory, request.source().streams(), services);
     DataDirectory.writeIdentity(disk, directory, standin.getIdentity(config));

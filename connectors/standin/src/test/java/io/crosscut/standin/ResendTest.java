@@ -6,8 +6,12 @@ import static io.crosscut.standin.TestCluster.waitUntil;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.connector.restore.RebuildSupport;
+import io.crosscut.connector.source.RebuildOrigin;
+import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.ResourceStack;
+import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.standinclient.Row;
 import io.crosscut.standinclient.ServiceDirectory;
 import io.crosscut.standinclient.StandinClient;
@@ -91,6 +95,32 @@ final class ResendTest {
     if (replacement != Replacement.SERVER_WITHOUT_ADMISSION) {
       assertFailsWith(putRow("sent once"), Code.INVALID_REQUEST);
     }
+  }
+
+  @Test
+  void rebuiltServerDoesNotExecuteAResentWriteAgain() throws Exception {
+    proxy.dropReplies();
+    CompletableFuture<WriteResult> committed = putRow("committed");
+    assertThat(proxy.awaitDroppedReply().failure()).isNull();
+    cluster.stopServer(SERVER);
+    new SystemDisk().deleteRecursively(cluster.getDirectory(SERVER));
+    SourceTopology source =
+        new SourceTopology(
+            SERVER, "database", cluster.config.getSource(SERVER, StandinConfig.class).streams());
+    try (StandinRebuildTarget target =
+        new StandinRebuildTarget(
+            new SystemDisk(),
+            new RebuildSupport.Request(
+                cluster.config, source, directory, new RebuildOrigin(1, 1, 1, 1)),
+            (_, _) -> {})) {
+      target.completeRestore(cluster.config);
+    }
+    cluster.startServers(SERVER);
+
+    proxy.redirectConnections(getAddress(cluster, SERVER));
+
+    assertFailsWith(committed, Code.SESSION_EXPIRED);
+    assertThat(putRow("later").join().position()).isPositive();
   }
 
   @ParameterizedTest

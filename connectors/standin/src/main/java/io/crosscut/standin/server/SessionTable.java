@@ -64,7 +64,7 @@ final class SessionTable {
       throw new StandinException(
           StandinException.Code.SESSION_EXPIRED,
           "the connection broke before the reply, and the server no longer has this client's"
-              + " results, because they were damaged or "
+              + " results, because they were damaged, the source was rebuilt, or "
               + SessionStore.GENERATION_SIZE
               + " other sessions have written since; read whether the write was applied before"
               + " repeating it");
