@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,12 @@ public final class LogReader {
     }
   }
 
+  /** What a partition's last fetch has shown about its records. */
+  private record FetchedSizes(double bytesPerOffset, int maxBatchBytes) {}
+
+  /** The batches that no scan needs yet take at most this part of the cache. */
+  private static final int READ_AHEAD_DIVISOR = 4;
+
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
 
   /** Far exceeds a quota's window. A batch that is larger than the window's bytes never arrives. */
@@ -52,11 +59,14 @@ public final class LogReader {
   private static final int MAX_FETCH_BYTES = 16 << 20;
 
   private final ClusterClient client;
+  private final long cacheBytes;
   private final BatchCache cache;
+  private final Map<PartitionId, FetchedSizes> sizesByPartition = new HashMap<>();
 
   /** Keeps up to {@code cacheBytes} of batches beside those of the last fetch. */
   public LogReader(ClusterClient client, long cacheBytes) {
     this.client = client;
+    this.cacheBytes = cacheBytes;
     cache = new BatchCache(cacheBytes);
   }
 
@@ -184,6 +194,7 @@ public final class LogReader {
     ClusterLayout layout = client.getLayout();
     Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> queriesByBroker = new HashMap<>();
     Map<Uuid, Map<Integer, LogScan>> scansByTopicId = new HashMap<>();
+    long shareBytes = cacheBytes / READ_AHEAD_DIVISOR / Math.max(1, layout.listPartitions().size());
     for (LogScan scan : scans) {
       PartitionId partition = scan.getPartition();
       Uuid topicId = layout.getTopic(partition.topic()).id();
@@ -196,7 +207,7 @@ public final class LogReader {
                   topicId,
                   scan.getPrefix().endOffset(),
                   FetchRequest.INVALID_LOG_START_OFFSET,
-                  MAX_PARTITION_BYTES,
+                  chooseFetchBytes(scan, shareBytes),
                   Optional.of(layout.getLeader(partition).epoch()),
                   Optional.of(scan.getPrefix().leaderEpoch())
                       .filter(epoch -> epoch != LogPrefix.NO_EPOCH)));
@@ -224,6 +235,20 @@ public final class LogReader {
       }
     }
     return canAdvance;
+  }
+
+  /**
+   * Returns what {@code scan} probably needs, or the partition's {@code shareBytes} of the cache if
+   * that is more. A larger read-ahead in each partition would be evicted before its use.
+   */
+  private int chooseFetchBytes(LogScan scan, long shareBytes) {
+    FetchedSizes sizes = sizesByPartition.get(scan.getPartition());
+    if (sizes == null) {
+      return MAX_PARTITION_BYTES;
+    }
+    // A broker omits a batch that exceeds the limit, unless it is the first of the response.
+    double neededBytes = scan.countUnreadOffsets() * sizes.bytesPerOffset + sizes.maxBatchBytes;
+    return (int) Math.min(MAX_PARTITION_BYTES, Math.max(shareBytes, (long) neededBytes));
   }
 
   /**
@@ -290,6 +315,14 @@ public final class LogReader {
       throw new IOException(partition + " has records in a format that precedes Kafka 0.11");
     }
     cache.addBatches(partition, fetchOffset, batches);
+    if (!batches.isEmpty()) {
+      IntSummaryStatistics sizes =
+          batches.stream().mapToInt(batch -> batch.bytes().remaining()).summaryStatistics();
+      long offsetCount =
+          batches.getLast().header().nextOffset() - batches.getFirst().header().baseOffset();
+      sizesByPartition.put(
+          partition, new FetchedSizes((double) sizes.getSum() / offsetCount, sizes.getMax()));
+    }
     return !batches.isEmpty();
   }
 

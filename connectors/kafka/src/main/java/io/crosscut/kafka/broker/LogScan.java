@@ -49,6 +49,10 @@ public final class LogScan {
     return prefix;
   }
 
+  long countUnreadOffsets() {
+    return Math.max(0, endOffset - prefix.endOffset());
+  }
+
   boolean isFinished() {
     return prefix.endOffset() >= endOffset;
   }

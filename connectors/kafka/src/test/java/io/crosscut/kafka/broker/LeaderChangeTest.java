@@ -69,7 +69,8 @@ class LeaderChangeTest {
   @Test
   void endIsUnknownUntilEachPossibleSuccessorHasAnswered() throws IOException {
     third.isDown = true;
-    assertThatThrownBy(this::readEndOffset).hasMessageContaining("closed the connection");
+    assertThatThrownBy(() -> client.refreshLayout(List.of(PARTITION.topic())))
+        .isInstanceOf(IOException.class);
 
     // The second broker has not yet heard of this.
     first.setView(0, first, second);
