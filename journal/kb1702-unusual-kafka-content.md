@@ -9,3 +9,8 @@
 | KB1705 | A group that had committed -1 got the offset 0, and received every record again | The offset was clamped to the log's start | A negative offset is not restored. Consumers treat it as none |
 
 **Test.** `RestoredContentTest`.
+
+## Generated round trips
+
+`RoundTripFuzzTest` generates keys, values, headers, timestamps, compressions, interleaved transactions, deleted prefixes, seedings and group offsets, and compares the copy through the official clients. Writing it showed one more
+failure: a destination whose `log.segment.bytes` is below a batch's size refuses that batch. A load now sets `segment.bytes` too. The test generates no negative timestamps, and no history that production has already compacted.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -119,6 +120,13 @@ public final class SharedClusters {
       for (KafkaCluster cluster : Arrays.asList(production, destination)) {
         if (cluster != null) {
           cluster.close();
+          // The log outlives the data, for the analysis of a failed test.
+          Path brokerDirectory = cluster.getDataDirectory(0).getParent();
+          Files.copy(
+              brokerDirectory.resolve("broker.log"),
+              Files.createDirectories(Path.of("target", "broker-logs"))
+                  .resolve(brokerDirectory.getParent().getFileName() + ".log"),
+              StandardCopyOption.REPLACE_EXISTING);
         }
       }
       new SystemDisk().deleteRecursively(DIRECTORY);

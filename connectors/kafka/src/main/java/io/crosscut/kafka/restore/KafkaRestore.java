@@ -37,6 +37,7 @@ import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -187,14 +188,19 @@ public final class KafkaRestore implements Closeable {
   /** Recognizes a topic whose restore has ended before it could record the id. */
   private boolean hasLoadSettings(String topic) throws IOException {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    return ClientSettings.awaitResult(
-            "read the settings of topic " + topic, admin.describeConfigs(List.of(resource)).all())
-        .values()
-        .stream()
-        .flatMap(settings -> settings.entries().stream())
-        .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
-        .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value))
-        .equals(RestoredTopic.LOAD_SETTINGS);
+    Map<String, String> overrides =
+        ClientSettings.awaitResult(
+                "read the settings of topic " + topic,
+                admin.describeConfigs(List.of(resource)).all())
+            .values()
+            .stream()
+            .flatMap(settings -> settings.entries().stream())
+            .filter(entry -> entry.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
+            .collect(Collectors.toMap(ConfigEntry::name, ConfigEntry::value));
+    // An earlier release did not set this one.
+    String key = TopicConfig.SEGMENT_BYTES_CONFIG;
+    overrides.putIfAbsent(key, RestoredTopic.LOAD_SETTINGS.get(key));
+    return overrides.equals(RestoredTopic.LOAD_SETTINGS);
   }
 
   /** Returns the progress with {@code topic}. */

@@ -43,6 +43,8 @@ record RestoredTopic(
           "producer",
           TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
           Integer.toString(2 * RecordSink.MAX_RECORD_BYTES),
+          TopicConfig.SEGMENT_BYTES_CONFIG,
+          Integer.toString(1 << 30),
           TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG,
           TimestampType.CREATE_TIME.toString(),
           TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG,

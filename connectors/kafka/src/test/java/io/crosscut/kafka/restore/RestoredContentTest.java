@@ -100,16 +100,18 @@ class RestoredContentTest {
   /** The cut has 5 MB of history, of which production's cleaner would leave two records. */
   @Test
   void retentionBytesDeletesNoLiveKeyOfACompactedTopic() throws Exception {
-    try (Producer<String, String> producer = createProducer(production)) {
-      producer.send(new ProducerRecord<>(topic, "old", "live")).get();
+    try (Producer<String, String> producer = createProducer(production);
+        Producer<String, String> compressing =
+            createProducer(production, "compression.type", "gzip")) {
+      // Its own batch and its age give this record its own segment, at the destination only.
+      long timestampMs = System.currentTimeMillis() - Duration.ofDays(8).toMillis();
+      compressing.send(new ProducerRecord<>(topic, 0, timestampMs, "old", "live")).get();
       for (int index = 0; index < 50; index++) {
         sendValues(producer, topic, "x".repeat(100_000));
       }
     }
     backup.seedSource();
     KafkaClients.changeSetting(production, topic, "cleanup.policy", "compact,delete");
-    // The destination's cleaner then applies only the retention.
-    KafkaClients.changeSetting(production, topic, "min.compaction.lag.ms", "3600000");
     KafkaClients.changeSetting(production, topic, "retention.bytes", "1500000");
     backup.replaceAgent();
     backup.takeCut();
