@@ -39,8 +39,8 @@ public final class CutCodec {
       throws IOException {
     if (state.partitions().size() > streamCount) {
       throw new IOException(
-          ("the topics have %d partitions, but max_partitions is %d; raise it, and run 'crosscut"
-                  + " topology apply'")
+          ("the topics have %d partitions, but max_partitions is %d in the topology; raise it, and"
+                  + " run 'crosscut topology apply'")
               .formatted(state.partitions().size(), streamCount));
     }
     byte[] bytes = encodeState(state);

@@ -3,11 +3,13 @@ package io.crosscut.kafka.source;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.crosscut.connector.source.Position;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.kafka.broker.ClusterClient.OffsetKind;
 import io.crosscut.kafka.broker.ClusterLayout;
 import io.crosscut.kafka.broker.LogReader.LogBounds;
+import io.crosscut.kafka.cut.CutCodec;
 import io.crosscut.kafka.cut.CutCoverage;
 import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.cut.LeaderHistory;
@@ -397,8 +399,33 @@ final class CutBuilder {
    * Without {@code newLogStarts}, the base's partitions and topics keep their starts and settings.
    */
   private CutState buildState(@Nullable Map<PartitionId, Long> newLogStarts) throws IOException {
-    boolean advancesLogStarts = newLogStarts != null;
     replayGroupOffsets();
+    CutState state = describeState(newLogStarts);
+    if (CutCodec.encodeState(state).length <= Position.MAX_BYTES) {
+      return state;
+    }
+    removeDeletedOffsets();
+    return describeState(newLogStarts);
+  }
+
+  /**
+   * Applies the deletions of offsets that only a later cut would have. No later cut follows one
+   * that exceeds a marker, and unlike a commit, a deletion cannot be ahead of a consumer's effects.
+   */
+  private void removeDeletedOffsets() throws IOException {
+    Map<PartitionId, Long> startOffsets = listReplayStarts(/* includesUndecided= */ false);
+    groupOffsets.scanAllCommits(
+        startOffsets,
+        session.getClient().readOffsets(startOffsets.keySet(), OffsetKind.HIGH_WATERMARK),
+        (_, commit, batch) -> {
+          if (commit.value() == null && !batch.hasTransactionalData()) {
+            var _ = groupOffsets.applyCommit(commit);
+          }
+        });
+  }
+
+  private CutState describeState(@Nullable Map<PartitionId, Long> newLogStarts) throws IOException {
+    boolean advancesLogStarts = newLogStarts != null;
     Map<PartitionId, LogPrefix> ends = prefixes.getPrefixes();
     List<PartitionId> ids = ends.keySet().stream().filter(id -> !id.isOffsetsLog()).toList();
     int knownCount = base.partitions().size();

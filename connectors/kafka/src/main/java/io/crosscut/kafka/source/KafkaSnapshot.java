@@ -53,10 +53,10 @@ final class KafkaSnapshot implements SourceSnapshot {
 
   private long recountedRecords;
 
-  KafkaSnapshot(Supplier<KafkaConfig> config, CutState state) throws IOException {
+  KafkaSnapshot(Supplier<KafkaConfig> config, CutState state, int streamCount) throws IOException {
     this.config = config;
     this.state = state;
-    marker = CutCodec.encodeMarker(0, state, config.get().getStreamCount());
+    marker = CutCodec.encodeMarker(0, state, streamCount);
   }
 
   @Override

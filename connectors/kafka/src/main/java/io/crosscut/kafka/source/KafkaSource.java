@@ -6,6 +6,7 @@ import io.crosscut.connector.external.DependencyCursor;
 import io.crosscut.connector.external.EndObserver;
 import io.crosscut.connector.external.ServerInspection;
 import io.crosscut.connector.external.ServerInspection.Finding;
+import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.ContentInspection;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
@@ -13,6 +14,7 @@ import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.kafka.KafkaConfig;
 import io.crosscut.kafka.broker.ClusterClient;
@@ -45,7 +47,12 @@ import org.jspecify.annotations.Nullable;
  * (rule 29).
  */
 public final class KafkaSource
-    implements Source, ContentInspection, CutClosure, EndObserver, ServerInspection {
+    implements Source,
+        ContentInspection,
+        CutClosure,
+        EndObserver,
+        ServerInspection,
+        TopologyBinding {
   /** For this long after a possible loss, a client is assumed to hold a lost record's offset. */
   private static final Duration LOST_TOKEN_LIFETIME = Duration.ofSeconds(5);
 
@@ -53,6 +60,7 @@ public final class KafkaSource
   private final Map<PartitionId, Long> streamIds = new HashMap<>();
   private @Nullable KafkaSession session;
   private @Nullable Marker newestMarker;
+  private @Nullable CommittedSource committed;
   private long proposedAtMs;
   private boolean isLayoutObserved;
 
@@ -69,6 +77,12 @@ public final class KafkaSource
   @Override
   public void reconnect() {
     close();
+  }
+
+  /** The streams are numbered, so only their count can differ from the topology's. */
+  @Override
+  public void followTopology(CommittedSource source) {
+    committed = source;
   }
 
   @Override
@@ -95,7 +109,7 @@ public final class KafkaSource
   public SourceSnapshot openSnapshot() throws IOException {
     // The cached batches can be of a lost history.
     close();
-    return new KafkaSnapshot(config, readCurrentState());
+    return new KafkaSnapshot(config, readCurrentState(), getStreamCount());
   }
 
   @Override
@@ -110,7 +124,7 @@ public final class KafkaSource
     isLayoutObserved = false;
     proposedAtMs = System.currentTimeMillis();
     CutState state = new CutBuilder(getSession(), decodeStart(previous)).buildProposal();
-    Marker marker = CutCodec.encodeMarker(lastEpoch, state, config.get().getStreamCount());
+    Marker marker = CutCodec.encodeMarker(lastEpoch, state, getStreamCount());
     newestMarker = marker;
     return LongStream.rangeClosed(firstEpoch, lastEpoch)
         .mapToObj(epoch -> new Marker(epoch, marker.positions()))
@@ -166,7 +180,7 @@ public final class KafkaSource
     List<PartitionId> ids =
         layout.listPartitions().stream()
             .filter(id -> !id.isOffsetsLog())
-            .limit(config.get().getStreamCount())
+            .limit(getStreamCount())
             .toList();
     List<CutState.Partition> partitions = new ArrayList<>();
     getSession()
@@ -185,7 +199,7 @@ public final class KafkaSource
     return CutCodec.encodeMarker(
         0,
         new CutState(layout.clusterId(), getSession().describeTopics(), partitions, List.of()),
-        config.get().getStreamCount());
+        getStreamCount());
   }
 
   @Override
@@ -305,6 +319,13 @@ public final class KafkaSource
       session = new KafkaSession(config);
     }
     return session;
+  }
+
+  /** A changed {@code max_partitions} takes effect when the topology has it. */
+  private int getStreamCount() {
+    return committed == null
+        ? config.get().getStreamCount()
+        : committed.definition().streams().size();
   }
 
   private CutState readCurrentState() throws IOException {
