@@ -4,7 +4,9 @@ docs/reference/s3.md describes each request's effect.
 """
 
 import functools
+import re
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import replace
 from typing import Any, Self
@@ -20,9 +22,21 @@ _METADATA_KEY = "crosscut-token"
 _MAX_METADATA_BYTES = 2048
 _WRITE_OPERATIONS = {"PutObject", "CopyObject", "CompleteMultipartUpload", "DeleteObject"}
 _READ_OPERATIONS = {"GetObject", "HeadObject", "GetObjectAttributes"}
+# No cut has an unfinished upload. Its absence can reveal the completion.
+_UPLOAD_OPERATIONS = {
+    "CreateMultipartUpload",
+    "UploadPart",
+    "UploadPartCopy",
+    "ListParts",
+    "AbortMultipartUpload",
+}
 _TRANSFER_METHODS = ("upload_file", "upload_fileobj", "download_file", "download_fileobj", "copy")
 # Not modified, not found, a delete marker, a conflict, a failed condition, a bad range.
 _REVEALING_STATUS_CODES = {304, 404, 405, 409, 412, 416}
+# Unauthenticated, timed out and throttled: the server has not evaluated the request.
+_UNEVALUATED_STATUS_CODES = {401, 408, 429}
+_UNEVALUATED_ERROR_CODES = {"AccessDenied", "InternalError", "SlowDown"}
+_INVALID_KEY_CODES = {"XMinioInvalidObjectName", "XMinioInvalidResourceName", "KeyTooLongError"}
 _RECENT_VERSION_COUNT = 16
 _MAX_LOOKUP_PAGE_COUNT = 4
 _MAX_CONTINUATION_COUNT = 1024
@@ -87,6 +101,9 @@ class _ClientHooks:
         elif keys:
             if "CopySource" in request:
                 params["CopySource"] = self._pin_copy_source(request)
+                context["crosscut_is_source_recorded"] = bool(
+                    _parse_copy_source(params).get("VersionId")
+                )
             recorder.record_intent(keys)
         if model.name == "DeleteObjects" and "Delete" in request:
             # A quiet reply would name no delete markers.
@@ -97,20 +114,32 @@ class _ClientHooks:
     ) -> None:
         request = context.get("crosscut_request")
         status_code = http_response.status_code
-        if request is None or (status_code >= 300 and status_code not in _REVEALING_STATUS_CODES):
+        is_evaluated = status_code // 100 == 4 and status_code not in _UNEVALUATED_STATUS_CODES
+        if request is None or not (status_code < 300 or status_code == 304 or is_evaluated):
             return
-        self._record_copy_source(request, parsed.get("CopySourceVersionId"))
+        if not context.get("crosscut_is_source_recorded"):
+            self._record_copy_source(request, parsed.get("CopySourceVersionId"))
         recorder = self._find_recorder(request.get("Bucket"))
         if not recorder:
             return
         version_id = http_response.headers.get("x-amz-version-id")
         if status_code < 300:
             self._record_success(recorder, model.name, request, parsed, version_id)
-        elif "Key" in request and status_code != 404:
-            self._record_key(recorder, request["Key"])
-        elif "Key" in request and version_id:
-            # A 404 names the delete marker. Without one, the key has never existed.
-            recorder.record_reads([Version(request["Key"], version_id)])
+        elif "Key" in request:
+            self._record_failure(recorder, model.name, request["Key"], http_response)
+
+    def _record_failure(
+        self, recorder: DependencyRecorder, operation: str, key: str, response: Any
+    ) -> None:
+        is_write = operation in _WRITE_OPERATIONS or operation in _UPLOAD_OPERATIONS
+        if is_write and response.status_code not in _REVEALING_STATUS_CODES:
+            return
+        # The 404 of a get or head names the delete marker. Without one, the key has no version.
+        is_absent_read = operation in ("GetObject", "HeadObject") and response.status_code == 404
+        if is_absent_read and (version_id := response.headers.get("x-amz-version-id")):
+            recorder.record_reads([Version(key, version_id)])
+        elif not is_absent_read or "x-amz-delete-marker" in response.headers:
+            self._record_key(recorder, key)
 
     def _record_success(
         self,
@@ -130,12 +159,14 @@ class _ClientHooks:
             self._record_versions(recorder, request, reply)
         elif operation == "DeleteObjects":
             self._record_deletions(recorder, request, reply)
-        else:
+        elif operation in _WRITE_OPERATIONS:
             for key in _list_written_keys(operation, request):
                 if version_id:
                     recorder.record_writes([Version(key, version_id)])
                 else:
                     self._record_key(recorder, key)
+        elif "Key" in request and operation not in _UPLOAD_OPERATIONS:
+            self._record_version(recorder, request["Key"], version_id or request.get("VersionId"))
 
     def _record_versions(self, recorder: DependencyRecorder, request: Fields, page: Fields) -> None:
         versions = _list_versions(page)
@@ -155,7 +186,13 @@ class _ClientHooks:
         ]
         recorder.record_writes(markers)
         known_keys = {marker.key for marker in markers}
-        known_keys.update(error["Key"] for error in reply.get("Errors", []))
+        # MinIO's reply has a key without its leading slash.
+        known_keys.update(f"/{marker.key}" for marker in markers)
+        known_keys.update(
+            error["Key"]
+            for error in reply.get("Errors", [])
+            if error.get("Code") in _UNEVALUATED_ERROR_CODES
+        )
         for key in set(_list_written_keys("DeleteObjects", request)) - known_keys:
             self._record_key(recorder, key)
         if request["Delete"].get("Quiet"):
@@ -192,17 +229,39 @@ class _ClientHooks:
 
     def _record_copy_source(self, request: Fields, version_id: str | None) -> None:
         source = _parse_copy_source(request)
-        if not (recorder := self._find_recorder(source.get("Bucket"))):
-            return
+        if recorder := self._find_recorder(source.get("Bucket")):
+            self._record_version(recorder, source["Key"], version_id)
+
+    def _record_version(
+        self, recorder: DependencyRecorder, key: str, version_id: str | None
+    ) -> None:
+        """Record a version with its time, or else the newest versions of ``key``.
+
+        Without the time, the agent would take the later deletion of an old version for a loss.
+        """
+        reply = None
         if version_id:
-            recorder.record_reads([Version(source["Key"], version_id)])
+            previous = _is_lookup.set(True)
+            try:
+                with suppress(BotoCoreError, ClientError):
+                    reply = self._client.head_object(
+                        Bucket=recorder.bucket, Key=key, VersionId=version_id
+                    )
+            finally:
+                _is_lookup.reset(previous)
+        if reply:
+            recorder.record_reads([_create_version({**reply, "Key": key})])
         else:
-            self._record_key(recorder, source["Key"])
+            self._record_key(recorder, key)
 
     def _record_key(self, recorder: DependencyRecorder, key: str) -> None:
         """Record the version that a reply has shown without naming it, and those written since."""
-        if page := self._look_up_versions(recorder, Prefix=key, MaxKeys=_RECENT_VERSION_COUNT):
-            recorder.record_reads([each for each in _list_versions(page) if each.key == key])
+        page = self._look_up_versions(recorder, Prefix=key, MaxKeys=_RECENT_VERSION_COUNT)
+        if versions := [each for each in _list_versions(page or {}) if each.key == key]:
+            recorder.record_reads(versions)
+        elif key.startswith("/") and key.strip("/"):
+            # MinIO removes the leading and the repeated slashes of such a key, and AWS keeps them.
+            self._record_key(recorder, re.sub("/+", "/", key)[1:])
 
     def _record_page(self, recorder: DependencyRecorder, request: Fields, page: Fields) -> None:
         """Record the versions and delete markers in the key range of a plain listing's page."""
@@ -254,8 +313,10 @@ class _ClientHooks:
         try:
             page: Fields = self._client.list_object_versions(Bucket=recorder.bucket, **request)
             return page
-        except (BotoCoreError, ClientError):
-            recorder.context.record_omission()
+        except (BotoCoreError, ClientError) as failure:
+            error = failure.response.get("Error", {}) if isinstance(failure, ClientError) else {}
+            if error.get("Code") not in _INVALID_KEY_CODES:
+                recorder.context.record_omission()
             return None
         finally:
             _is_lookup.reset(previous)
