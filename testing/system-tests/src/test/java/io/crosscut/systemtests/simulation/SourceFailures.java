@@ -74,11 +74,13 @@ final class SourceFailures {
     return new IOException(MESSAGE);
   }
 
+  /** A filter sees both methods that open a snapshot as {@code openSnapshot}. */
   private Object invokeMethod(Object target, Method method, Object[] arguments) throws Throwable {
+    String methodName = method.getName().replace("openSuccessorSnapshot", "openSnapshot");
     boolean fails =
         !activeFilters.isEmpty()
             && List.of(method.getExceptionTypes()).contains(IOException.class)
-            && activeFilters.stream().anyMatch(filter -> filter.test(method.getName()));
+            && activeFilters.stream().anyMatch(filter -> filter.test(methodName));
     for (int index = 0; fails && index < method.getParameterCount(); index++) {
       if (arguments[index] instanceof RecordSink sink && random.nextBoolean()) {
         arguments[index] = createFailingSink(sink);
