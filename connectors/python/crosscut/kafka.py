@@ -67,9 +67,15 @@ class TrackedProducer(Producer):
 
     def __init__(self, config: Mapping[str, Any], **kwargs: Any) -> None:
         settings = {**config, **kwargs}
-        for key in ("acks", "request.required.acks"):
-            if str(settings.get(key, "all")) not in ("all", "-1"):
-                raise ValueError(f"{key} is {settings[key]}; a TrackedProducer needs acks=all")
+        for table in (settings, settings.get("default.topic.config") or {}):
+            for key in (
+                "acks",
+                "request.required.acks",
+                "topic.acks",
+                "topic.request.required.acks",
+            ):
+                if str(table.get(key, "all")) not in ("all", "-1"):
+                    raise ValueError(f"{key} is {table[key]}; a TrackedProducer needs acks=all")
         if str(settings.get("delivery.report.only.error", False)).lower() != "false":
             raise ValueError(
                 "a TrackedProducer needs every report; unset delivery.report.only.error"

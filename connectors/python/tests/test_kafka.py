@@ -33,6 +33,11 @@ class KafkaTest(unittest.TestCase):
         assert isinstance(position, Position)
         self.assertEqual(position.position, 3)
 
+    def test_producer_refuses_each_spelling_of_weak_acknowledgements(self) -> None:
+        for settings in ({"default.topic.config": {"acks": 1}}, {"topic.acks": 1}):
+            with self.subTest(settings), self.assertRaisesRegex(ValueError, "acks=all"):
+                TrackedProducer(settings)
+
     def test_each_topic_and_its_reader_get_a_carried_dependency(self) -> None:
         context = self.enterContext(DependencyContext().make_current())
         row = Position(1, 0, 100)
@@ -53,6 +58,8 @@ class KafkaTest(unittest.TestCase):
         self.assertIn(row, reader.get_token().carried_dependencies)
 
     def test_commits_of_other_members_have_their_own_history(self) -> None:
+        # The process's context would give this broker's positions to the tests on real servers.
+        self.enterContext(DependencyContext().make_current())
         producer = TrackedProducer({"test.mock.num.brokers": 1, "log_level": 0})
         for _ in range(2):
             producer.produce("payments", b"value", partition=0)
