@@ -9,6 +9,7 @@
 | KB1851 | A repeated `commitTransaction` committed without its token record | The commit counted as started before that record was sent | It counts as started after the flush |
 | KB1023 | A serializer that refuses null failed the commit | The token record passed through the application's serializers | `TokenSkippingSerializer` |
 | KB2210 | Python's commit of a failed transaction raised an error without `txn_requires_abort()` | The token record's error escaped | After a state error, the driver's commit runs and raises its own |
+| Lead | Python accepted `acks=1` in `default.topic.config`, or with the prefix `topic.` | Only two spellings were checked | All are |
 
 **Tests.** `TrackedClientsTest`, `KafkaClientTest` and `test_servers.py`. `WrappedMethodsTest` fails for a method of Kafka's clients that is neither overridden nor listed.
 

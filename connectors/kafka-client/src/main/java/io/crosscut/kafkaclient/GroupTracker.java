@@ -1,6 +1,7 @@
 package io.crosscut.kafkaclient;
 
 import io.crosscut.externalclient.DependencyContext;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,9 @@ final class GroupTracker {
   /** The partitions of which the consumer has received a record since the last rebalance. */
   private final Set<TopicPartition> consumedPartitions = new HashSet<>();
 
+  /** Those that it has moved to their start or end since then. */
+  private final Set<TopicPartition> resetPartitions = new HashSet<>();
+
   /** The consumer's commits since the last rebalance. */
   private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
 
@@ -46,6 +50,7 @@ final class GroupTracker {
 
   synchronized void forgetAssignment() {
     consumedPartitions.clear();
+    resetPartitions.clear();
     committedOffsets.clear();
   }
 
@@ -72,10 +77,18 @@ final class GroupTracker {
     }
   }
 
-  boolean hasConsumed(TopicPartition partition) {
+  void recordReset(Collection<TopicPartition> partitions) {
     checkGeneration();
     synchronized (this) {
-      return consumedPartitions.contains(partition);
+      resetPartitions.addAll(partitions);
+    }
+  }
+
+  /** Returns whether the position of {@code partition} can no longer be the group's offset. */
+  boolean hasLogPosition(TopicPartition partition) {
+    checkGeneration();
+    synchronized (this) {
+      return consumedPartitions.contains(partition) || resetPartitions.contains(partition);
     }
   }
 

@@ -35,9 +35,6 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
 
   private record FetchPosition(long offset, Origin origin) {}
 
-  /** Lets a consumer find its group's coordinator. */
-  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(5);
-
   private final ClientTracker tracker;
 
   /** The last position of each partition whose origin is known. */
@@ -129,13 +126,29 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
   }
 
   @Override
+  public void seekToBeginning(Collection<TopicPartition> partitions) {
+    super.seekToBeginning(partitions);
+    recordReset(partitions);
+  }
+
+  @Override
+  public void seekToEnd(Collection<TopicPartition> partitions) {
+    super.seekToEnd(partitions);
+    recordReset(partitions);
+  }
+
+  @Override
   public long position(TopicPartition partition) {
-    return recordFetchPosition(partition, super.position(partition));
+    return recordFetchPosition(
+        partition, super.position(partition), () -> super.committed(Set.of(partition)));
   }
 
   @Override
   public long position(TopicPartition partition, Duration timeout) {
-    return recordFetchPosition(partition, super.position(partition, timeout));
+    return recordFetchPosition(
+        partition,
+        super.position(partition, timeout),
+        () -> super.committed(Set.of(partition), timeout));
   }
 
   @Override
@@ -209,12 +222,25 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
     return offsets;
   }
 
-  private long recordFetchPosition(TopicPartition partition, long offset) {
+  /** An empty collection stands for the whole assignment. */
+  private void recordReset(Collection<TopicPartition> partitions) {
+    Collection<TopicPartition> resetPartitions = partitions.isEmpty() ? assignment() : partitions;
+    resetPartitions.forEach(knownPositions::remove);
+    GroupTracker group = tracker.getGroup();
+    if (group != null) {
+      group.recordReset(resetPartitions);
+    }
+  }
+
+  private long recordFetchPosition(
+      TopicPartition partition,
+      long offset,
+      Supplier<Map<TopicPartition, OffsetAndMetadata>> commitLookup) {
     runLookup(
         () -> {
           FetchPosition position = knownPositions.get(partition);
           if (position == null || position.offset != offset) {
-            position = new FetchPosition(offset, findOrigin(partition, offset));
+            position = new FetchPosition(offset, findOrigin(partition, offset, commitLookup));
             knownPositions.put(partition, position);
           }
           GroupTracker group = tracker.getGroup();
@@ -227,12 +253,16 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
     return offset;
   }
 
-  private Origin findOrigin(TopicPartition partition, long offset) {
+  /** Asks for the group's offset only where the consumer itself has needed the coordinator. */
+  private Origin findOrigin(
+      TopicPartition partition,
+      long offset,
+      Supplier<Map<TopicPartition, OffsetAndMetadata>> commitLookup) {
     GroupTracker group = tracker.getGroup();
-    if (group == null || group.hasConsumed(partition)) {
+    if (group == null || group.hasLogPosition(partition)) {
       return Origin.LOG;
     }
-    OffsetAndMetadata committed = super.committed(Set.of(partition), LOOKUP_TIMEOUT).get(partition);
+    OffsetAndMetadata committed = commitLookup.get().get(partition);
     return committed != null && committed.offset() == offset ? Origin.GROUP : Origin.LOG;
   }
 

@@ -39,8 +39,6 @@ class WrappedMethodsTest {
             "commitSync",
             // The next poll or position records their effect.
             "enforceRebalance",
-            "seekToBeginning",
-            "seekToEnd",
             "subscribe",
             "unsubscribe",
             // It reveals a deletion, and a cut that still has those records lacks nothing.

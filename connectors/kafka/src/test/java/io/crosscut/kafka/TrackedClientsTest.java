@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -37,6 +38,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordDeserializationException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.serialization.IntegerDeserializer;
 import org.apache.kafka.common.serialization.Serializer;
 import org.junit.jupiter.api.AfterEach;
@@ -239,16 +241,18 @@ public class TrackedClientsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"position", "offsetsForTimes", "currentLag"})
+  @ValueSource(strings = {"position", "position after a reset", "offsetsForTimes", "currentLag"})
   void offsetQueryAddsTheRecordsThatItReveals(String method) throws Exception {
     sendUntracked("a");
-    try (Consumer<String, String> consumer = createConsumer(context, "group.id", topic)) {
+    try (Consumer<String, String> consumer =
+        createConsumer(context, "group.id", topic, "auto.offset.reset", "latest")) {
       consumer.assign(List.of(partition));
       switch (method) {
         case "position" -> {
           consumer.seekToEnd(List.of(partition));
           assertThat(consumer.position(partition)).isOne();
         }
+        case "position after a reset" -> assertThat(consumer.position(partition)).isOne();
         case "offsetsForTimes" ->
             assertThat(consumer.offsetsForTimes(Map.of(partition, 0L)).get(partition).offset())
                 .isZero();
@@ -319,7 +323,17 @@ public class TrackedClientsTest {
       consumer.unsubscribe();
       sendUntracked("b", "c");
       Marker proposed = proposeWithObservation();
-      commitOffset(cluster, topic, topic, 2);
+      waitUntil(
+          "the member has left, so that the group accepts another commit",
+          () -> {
+            try {
+              commitOffset(cluster, topic, topic, 2);
+              return true;
+            } catch (ExecutionException e) {
+              assertThat(e).hasCauseInstanceOf(UnknownMemberIdException.class);
+              return false;
+            }
+          });
 
       consumer.subscribe(List.of(topic));
       assertThat(pollRecord(consumer).offset()).isEqualTo(2);
