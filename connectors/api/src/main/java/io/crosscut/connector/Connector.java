@@ -84,6 +84,14 @@ public interface Connector {
   SourceConfig createRestoredConfig(
       SourceTopology source, ClusterView production, PortReservation ports) throws IOException;
 
+  /**
+   * Says how the operator starts each of this connector's copies in {@code outputDirectory}, the
+   * result of a restore or a promotion, if no {@code crosscut} command runs their servers.
+   */
+  default List<String> describeManualStarts(Path outputDirectory) {
+    return List.of();
+  }
+
   /** Returns when the promoted service of {@code sourceName} accepts requests. */
   default void awaitService(ClusterView cluster, String sourceName) throws IOException {}
 }

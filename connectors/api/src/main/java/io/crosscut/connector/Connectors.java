@@ -4,6 +4,7 @@ import io.crosscut.connector.config.ClusterView;
 import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The connectors on the class path. */
@@ -56,6 +58,13 @@ public final class Connectors {
                 new UsageException(
                     "source '%s' has service '%s', for which no connector is installed; add its jar as docs/reference/connectors.md describes"
                         .formatted(source.name(), source.service())));
+  }
+
+  /** Returns the lines of {@link Connector#describeManualStarts}; empty if there is none. */
+  public static String formatManualStarts(Path outputDirectory) {
+    return listInstalled().stream()
+        .flatMap(connector -> connector.describeManualStarts(outputDirectory).stream())
+        .collect(Collectors.joining("\n"));
   }
 
   /**

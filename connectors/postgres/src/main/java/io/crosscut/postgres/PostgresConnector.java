@@ -16,6 +16,7 @@ import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.OutputPaths;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.postgres.restore.PostgresRebuild;
@@ -25,11 +26,13 @@ import io.crosscut.postgres.source.PostgresSource;
 import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.postgresclient.PostgresTokens;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Backs up an unmodified PostgreSQL server physically: a base backup, and then its WAL. */
 public final class PostgresConnector
@@ -118,6 +121,20 @@ public final class PostgresConnector
   @Override
   public RestoreTarget openRebuildTarget(Disk disk, Request request, LaterRecords laterRecords) {
     return new PostgresRestoreTarget(disk, request.outputDirectory(), request);
+  }
+
+  @Override
+  public List<String> describeManualStarts(Path outputDirectory) {
+    String[] names = outputDirectory.toFile().list();
+    return Stream.of(names == null ? new String[0] : names)
+        .sorted()
+        .map(outputDirectory::resolve)
+        .filter(directory -> Files.exists(directory.resolve("PG_VERSION")))
+        .map(
+            directory ->
+                "Give %1$s to PostgreSQL's user, who starts it with: pg_ctl start --pgdata %1$s"
+                    .formatted(OutputPaths.quoteForShell(directory)))
+        .toList();
   }
 
   /** The copy has production's roles, so the same role and password can back it up in turn. */

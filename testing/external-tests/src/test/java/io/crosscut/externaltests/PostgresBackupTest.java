@@ -97,7 +97,9 @@ class PostgresBackupTest {
 
     backup.runCommand("wait", "--token", laterToken);
     Path promoted = directory.resolve("promoted");
-    backup.runCommand("promote", "--cut", firstEpoch, "--output", promoted);
+    assertThat(backup.runCommand("promote", "--cut", firstEpoch, "--output", promoted))
+        .contains("No server was started", "pg_ctl start --pgdata " + promoted.resolve("ledger"))
+        .doesNotContain("accept writes");
     assertThat(countItems(promoted)).isEqualTo(new ItemCounts(10, 10));
     assertThatThrownBy(() -> backup.runCommand("wait", "--token", laterToken))
         .hasMessageContaining("ended the timeline at cut " + firstEpoch);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.crosscut.admin.CutCaveats;
+import io.crosscut.connector.Connectors;
 import io.crosscut.platform.OutputPaths;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
@@ -253,6 +254,16 @@ final class PromoteCommand extends ClusterCommand implements Callable<Integer> {
       return String.format(
           "%s%n%s",
           formatOtherOwner(report), formatOwnershipRemedy(outputDirectory, report.timeline()));
+    }
+    String manualStarts = Connectors.formatManualStarts(outputDirectory);
+    if (!manualStarts.isEmpty()) {
+      return String.format(
+          "%s%nNo server was started. Their addresses are in %s.%n%s%nThen start their backup with:"
+              + " crosscut local up --dir %s",
+          formatPromotedCut(report),
+          report.config(),
+          manualStarts,
+          OutputPaths.quoteForShell(outputDirectory));
     }
     return String.format(
         "%s%n%s %s.%nStart %s with: crosscut local up --dir %s",

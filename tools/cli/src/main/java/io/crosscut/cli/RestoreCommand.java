@@ -10,6 +10,7 @@ import io.crosscut.admin.CutCatalog;
 import io.crosscut.admin.CutCaveats;
 import io.crosscut.admin.DataUnavailableException;
 import io.crosscut.admin.RestorePlan;
+import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.OutputPaths;
 import io.crosscut.platform.UsageException;
@@ -387,10 +388,17 @@ final class RestoreCommand implements Callable<Integer> {
 
   private String describeNextStep() {
     Path outputDirectory = requireNonNull(outputOption);
-    return destinationFile == null
+    String manualStarts = Connectors.formatManualStarts(outputDirectory);
+    if (destinationFile != null) {
+      return "The servers of %s have the cut. %s names all restored sources.%s"
+          .formatted(
+              destinationFile,
+              outputDirectory.resolve(ConfigFiles.FILE_NAME),
+              manualStarts.isEmpty() ? "" : "\n" + manualStarts);
+    }
+    return manualStarts.isEmpty()
         ? "Start the services with: crosscut local up --dir "
             + OutputPaths.quoteForShell(outputDirectory)
-        : "The servers of %s have the cut. %s names all restored sources."
-            .formatted(destinationFile, outputDirectory.resolve(ConfigFiles.FILE_NAME));
+        : manualStarts;
   }
 }

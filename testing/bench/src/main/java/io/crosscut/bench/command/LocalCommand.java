@@ -14,6 +14,7 @@ import io.crosscut.bench.services.Services;
 import io.crosscut.bench.workload.Workload;
 import io.crosscut.cli.Main;
 import io.crosscut.cli.ReportOption;
+import io.crosscut.connector.Connectors;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.UsageException;
 import java.io.IOException;
@@ -103,6 +104,12 @@ final class LocalCommand {
                 .formatted(hostCount, MAX_HOST_COUNT));
       }
       List<NodeProcess> nodes = hasServers ? startWithServers(host) : startWithStandins();
+      if (nodes.isEmpty() && !hasServers) {
+        throw new UsageException(
+            "%s has no node that this command can start. %s"
+                .formatted(directory, Connectors.formatManualStarts(directory))
+                .strip());
+      }
       report.printReport(
           mergeProcesses(directory, nodes, host.listServers()),
           processes ->
