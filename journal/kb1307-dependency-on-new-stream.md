@@ -11,7 +11,7 @@ Only a dependency that is still without an owner counts as untracked. A dependen
 
 **Rejected.** Restarting the closure would never end under a load that always uses a topic which is not backed up. Remembering such streams across closures would ignore one that is added later.
 
-**Tests.** `ClosureScenarioTest.includesDependenciesOnAStreamThatTheProposalLacks`, and `ClosureRoundsTest.dependencyWithoutAnOwnerIsRoutedAfterAllSourcesListTheirStreams`.
+**Tests.** `ClosureScenarioTest.includesDependenciesOnAStreamThatTheProposalLacks`, `KafkaSourceTest.partitionThatFollowsTheProposalIsListedAndIncluded`, and `ClosureRoundsTest.dependencyWithoutAnOwnerIsRoutedAfterAllSourcesListTheirStreams`.
 
 **Cost.** While applications use streams that are not backed up, a closure has one more round, with a metadata request for each Kafka source.
 A broker whose metadata still lacks the partition gives the former result, an untracked write.

@@ -35,6 +35,7 @@ import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.cut.LeaderHistory;
 import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.PartitionId;
+import io.crosscut.kafka.source.KafkaSource;
 import io.crosscut.kafkaclient.KafkaDependencies;
 import io.crosscut.kafkaclient.TrackedConsumer;
 import io.crosscut.kafkaclient.TrackedProducer;
@@ -272,6 +273,30 @@ class KafkaSourceTest {
     assertThat(Stream.concat(extension.missing().stream(), extension.unverifiable().stream()))
         .as("dependencies that are missing or untracked")
         .isEqualTo(lost);
+  }
+
+  @Test
+  void partitionThatFollowsTheProposalIsListedAndIncluded() throws Exception {
+    long addedStreamId = KafkaDependencies.computeStreamId(cluster.getClusterId(), topic, 1);
+    KafkaConfig config = TestBackup.createConfig(cluster, null, topic);
+    try (KafkaSource source = new KafkaSource(() -> config)) {
+      Marker previous = backup.getMarker();
+      long epoch = previous.epoch() + 1;
+      Marker proposed =
+          KafkaClients.callBrokers(() -> source.placeMarkers(epoch, epoch, previous)).getFirst();
+      try (Admin admin = cluster.createAdmin();
+          Producer<String, String> plain = createProducer(cluster)) {
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+        plain.send(new ProducerRecord<>(topic, 1, "key", "added")).get();
+      }
+
+      assertThat(KafkaClients.callBrokers(source::refreshStreamIds)).contains(addedStreamId);
+      List<ExternalDependency> required =
+          List.of(new PositionDependency(addedStreamId, KafkaDependencies.COMMITTED_HISTORY, 1));
+      backup.shipCut(backup.extendMarker(proposed, required).marker());
+    }
+
+    assertThat(listValues(backup, topic)).containsExactly("added");
   }
 
   @Test
