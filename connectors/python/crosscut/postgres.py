@@ -47,8 +47,9 @@ _DATA_KEYWORDS = {"select", "insert", "update", "delete", "merge", "with", "valu
 _SETUP_KEYWORDS = {"begin", "start", "set", "reset", "show", "lock", "listen", "unlisten"}
 _ROLLBACK_KEYWORDS = {"rollback", "abort"}
 _SAVEPOINT_KEYWORDS = {"savepoint", "release", "rollback to"}
-# These take no snapshot, so they reveal data only after a query of their transaction.
-_SNAPSHOTLESS_KEYWORDS = {"set constraints", "notify", "checkpoint", "fetch", "move"}
+# These take no snapshot, so they reveal data only after a query of their transaction. FETCH
+# takes none either, but a cursor WITH HOLD has rows of an earlier transaction.
+_SNAPSHOTLESS_KEYWORDS = {"set constraints", "notify", "checkpoint"}
 # "" stands for several statements, and for one that is not recognized.
 _COMMITTING_KEYWORDS = {"commit", "end", "prepare", ""}
 _CONTROL_KEYWORDS = {"begin", "start", "commit", "end", "prepare", "call", "do"}

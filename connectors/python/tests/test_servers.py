@@ -152,6 +152,16 @@ class ServerTest(unittest.TestCase):
             assert isinstance(written, Position)
             self.assertGreaterEqual(self.assert_only_position().position, written.position)
 
+    def test_fetch_of_a_held_cursor_at_the_start_of_a_transaction_adds_a_position(self) -> None:
+        ledger = self.connect_ledger()
+        with DependencyContext().make_current():
+            ledger.execute("DECLARE page CURSOR WITH HOLD FOR SELECT 1")
+            ledger.commit()
+
+        self.assertEqual(ledger.execute("FETCH 1 FROM page").fetchone(), (1,))
+
+        self.assert_only_position()
+
     def test_notification_handler_runs_with_an_incomplete_token(self) -> None:
         ledger = self.connect_ledger(autocommit=True)
         tokens: list[DependencyToken] = []

@@ -158,7 +158,8 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements) {
       case "begin", "start" -> new SqlCommand(Kind.BEGIN, "");
       case "lock", "reset", "show", "listen", "unlisten" -> SETUP;
       case "set" -> second.equals("constraints") ? SNAPSHOTLESS : SETUP;
-      case "notify", "checkpoint", "fetch", "move" -> SNAPSHOTLESS;
+      // FETCH takes no snapshot either, but a cursor WITH HOLD has rows of an earlier transaction.
+      case "notify", "checkpoint" -> SNAPSHOTLESS;
       case "savepoint" -> new SqlCommand(Kind.SAVEPOINT, last);
       case "release" -> new SqlCommand(Kind.RELEASE_SAVEPOINT, last);
       case "rollback", "abort" ->

@@ -205,6 +205,19 @@ class TrackingDataSourceTest {
   }
 
   @Test
+  void fetchOfAHeldCursorAtTheStartOfATransactionAddsAPosition() throws SQLException {
+    long commitLsn = insertWithoutWrapper(1);
+    executeSql("DECLARE page CURSOR WITH HOLD FOR SELECT * FROM payment");
+    connection.setAutoCommit(false);
+    context.startWrite().recordAcknowledgement(new PositionDependency(1, 0, 1));
+    context.addDependency(RECEIPT);
+
+    executeSql("FETCH 1 FROM page");
+
+    assertHasSeen(commitLsn);
+  }
+
+  @Test
   void chainedCommitStoresTheTokenAndAddsAPosition() throws SQLException {
     executeSql("BEGIN", "INSERT INTO payment VALUES (1)", "COMMIT AND CHAIN");
 
