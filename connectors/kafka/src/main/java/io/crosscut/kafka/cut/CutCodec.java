@@ -30,7 +30,8 @@ import java.util.function.Consumer;
  * positions are empty. docs/reference/kafka.md has the layout.
  */
 public final class CutCodec {
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
+  private static final byte VERSION_WITHOUT_LEADERS = 1;
   private static final Position EMPTY_POSITION = new Position(new byte[0]);
 
   private CutCodec() {}
@@ -76,7 +77,10 @@ public final class CutCodec {
   }
 
   public static byte[] encodeState(CutState state) {
-    ByteWriter output = new ByteWriter().writeByte(VERSION);
+    // The delta of an earlier release's marker must keep the bytes that this has shipped (rule 29).
+    boolean hasLeaders =
+        !state.partitions().stream().allMatch(each -> each.leaders().equals(LeaderHistory.UNKNOWN));
+    ByteWriter output = new ByteWriter().writeByte(hasLeaders ? VERSION : VERSION_WITHOUT_LEADERS);
     // Topics share settings, and partitions share topics and groups, so each text is stored once.
     Map<String, Integer> textIndexes = new HashMap<>();
     Consumer<String> textWriter =
@@ -91,7 +95,12 @@ public final class CutCodec {
     output.writeVarLong(state.topics().size());
     state.topics().forEach((name, topic) -> writeTopic(output, textWriter, name, topic));
     output.writeVarLong(state.partitions().size());
-    state.partitions().forEach(partition -> writePartition(output, textWriter, partition));
+    for (Partition partition : state.partitions()) {
+      writePartition(output, textWriter, partition);
+      if (hasLeaders) {
+        writeLeaders(output, partition.leaders());
+      }
+    }
     output.writeVarLong(state.offsetsLogs().size());
     for (OffsetsLog log : state.offsetsLogs()) {
       writePrefix(output, log.prefix());
@@ -139,7 +148,9 @@ public final class CutCodec {
               textWriter.accept(committed.metadata());
               output.writeVarLong(committed.logOffset());
             });
-    LeaderHistory leaders = partition.leaders();
+  }
+
+  private static void writeLeaders(ByteWriter output, LeaderHistory leaders) {
     output
         .writeVarLong(leaders.brokerId() + 1L)
         .writeVarLong(leaders.epoch() + 1L)
@@ -172,7 +183,7 @@ public final class CutCodec {
 
     CutState readState() throws CorruptDataException {
       byte version = input.readByte();
-      if (version != VERSION) {
+      if (version != VERSION && version != VERSION_WITHOUT_LEADERS) {
         throw new CorruptDataException(
             "a Kafka position has version " + version + "; upgrade the connector");
       }
@@ -183,7 +194,7 @@ public final class CutCodec {
       }
       List<Partition> partitions = new ArrayList<>();
       for (int count = input.readVarInt(); count > 0; count--) {
-        partitions.add(readPartition());
+        partitions.add(readPartition(/* hasLeaders= */ version == VERSION));
       }
       List<OffsetsLog> offsetsLogs = new ArrayList<>();
       for (int count = input.readVarInt(); count > 0; count--) {
@@ -203,7 +214,7 @@ public final class CutCodec {
       return new Topic(id, replicationFactor, settings);
     }
 
-    private Partition readPartition() throws CorruptDataException {
+    private Partition readPartition(boolean hasLeaders) throws CorruptDataException {
       PartitionId id = new PartitionId(readText(), input.readVarInt());
       LogPrefix prefix = readPrefix();
       long startOffset = input.readVarLong();
@@ -216,11 +227,13 @@ public final class CutCodec {
                 prefix.endOffset() - input.readVarLong(), readText(), input.readVarLong()));
       }
       LeaderHistory leaders =
-          new LeaderHistory(
-              (int) (input.readVarLong() - 1),
-              input.readVarInt() - 1,
-              input.readVarLong(),
-              input.readVarLong());
+          !hasLeaders
+              ? LeaderHistory.UNKNOWN
+              : new LeaderHistory(
+                  (int) (input.readVarLong() - 1),
+                  input.readVarInt() - 1,
+                  input.readVarLong(),
+                  input.readVarLong());
       return new Partition(id, prefix, startOffset, nextStartOffset, offsetsByGroup, leaders);
     }
 
