@@ -9,4 +9,4 @@ The promotion of a server that the agent cannot reach therefore stays unnoticed;
 
 **Test.** `FailoverTest.deposedPrimaryWithAnotherSynchronousReplicaGetsNoFurtherMarker` stops the agent's clock, so that no poll hides the race.
 
-**Cost.** A query on each replica for each proposal, which waits for the slowest one's round trip if that exceeds the commit.
+**Cost.** A query on each replica for each proposal, which waits for up to two round trips of the slowest one, concurrently with its commit.

@@ -9,6 +9,10 @@
 | KB1202: a discarded position hid later reads | The history had no run, which [it now has](postgres-lost-commits.md). The script then showed a false flag: a position of a run between two markers was missing while it was beyond the WAL's end | After an end that has lost no commit, such a position is unverifiable, as it already was once the WAL had passed it | `HistoryLossTest.discardedPositionOfAnUnseenRunNeitherFlagsNorHidesALaterRead` |
 | KB1211: a reader's position in a lost history flagged the cuts after each `acknowledge` | It was missing in every epoch | The seeding that accepts a loss lists the earlier runs as abandoned, and their positions are unverifiable. The break flags the cuts until it is acknowledged | `HistoryLossTest.positionOfAHistoryWhoseLossASeedingHasAcceptedIsNotMissingAgain` |
 
+KB1211 had a cause in the agent too, for every external source: the proof of a cut's missing dependencies had a fingerprint of its epoch, so no waiver matched a later cut. Each missing dependency now has the hash of its stream, history and
+position as its fingerprint, up to 32 in a cut. Waiving a whole history or all lower positions was rejected, because Kafka uses offsets again within one history. `MissingDependencyWaiverTest` shows it.
+It also covers a replica's position in the lost history (KB2302, from a tester of the first fix). A replica's run is not abandoned, because it can continue in the new history.
+
 Recording every run between two markers was rejected: it needs a scan of the whole backlog, and no record names a run.
 
 KB1211's script needs `--accept-empty` in its `reseed`, because the old image has no rows, and that command has since begun to refuse an empty source. Its trigger and check are unchanged.

@@ -162,7 +162,7 @@ final class MarkerProposer {
     for (ExternalDependency missing : extension.missing()) {
       if (missingDependencies.size() >= MAX_REMEMBERED_MISSING_COUNT
           || missingDependencies.add(missing)) {
-        findings = findings.addMissingDependency(describeDependency(missing));
+        findings = findings.addMissingDependency(missing, describeDependency(missing));
       }
     }
     needsNewProposals |= extension.needsNewProposals();

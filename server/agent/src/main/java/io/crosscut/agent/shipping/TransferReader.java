@@ -7,7 +7,6 @@ import io.crosscut.agent.source.SourceContext;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.LogPosition;
-import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.protocol.CutTrace;
@@ -135,8 +134,7 @@ final class TransferReader {
   /**
    * Adds what the closure of an external source's marker has found. For missing dependencies (rule
    * 28), the delta depends on a position of its own source that no marker reaches, so the standbys
-   * save its cut only with a break (rule 20). The run id differs in each epoch, so the
-   * acknowledgement of one waives no other.
+   * save its cut only with a break (rule 20).
    */
   private void addFindings(MarkerEntry entry) {
     ClosureFindings findings = requireNonNullElse(entry.findings(), ClosureFindings.NONE);
@@ -152,11 +150,9 @@ final class TransferReader {
           findings.missingDependencyCount(),
           sourceName,
           findings.firstMissingDependency());
-      encoder.acceptDependency(
-          new Dependency(
-              sourceName,
-              0,
-              new Proof(Long.MAX_VALUE, epoch << Integer.SIZE, epoch, epoch - 1, 0)));
+      findings
+          .listMissingProofs(epoch)
+          .forEach(proof -> encoder.acceptDependency(new Dependency(sourceName, 0, proof)));
     }
   }
 
