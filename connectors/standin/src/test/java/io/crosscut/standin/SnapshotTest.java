@@ -94,13 +94,15 @@ final class SnapshotTest {
 
     assertThat(source.needsSnapshot()).isTrue();
     assertThat(expected.values).containsKeys("0/1", "1/1");
+    for (Map.Entry<SourceSnapshot, Map<String, Object>> entry : expectedValues.entrySet()) {
+      SourceSnapshot snapshot = entry.getKey();
+      assertThat(StateCopy.readSnapshot(snapshot).values).isEqualTo(entry.getValue());
+      assertThat(snapshot.getEstimatedBytes()).isGreaterThan(1000L * entry.getValue().size());
+    }
     // A running trimmer probes the pins of its last listing, which recreates their lock files.
     cluster.stopServer("queue");
-    for (Map.Entry<SourceSnapshot, Map<String, Object>> entry : expectedValues.entrySet()) {
-      try (SourceSnapshot snapshot = entry.getKey()) {
-        assertThat(StateCopy.readSnapshot(snapshot).values).isEqualTo(entry.getValue());
-        assertThat(snapshot.getEstimatedBytes()).isGreaterThan(1000L * entry.getValue().size());
-      }
+    for (SourceSnapshot snapshot : expectedValues.keySet()) {
+      snapshot.close();
     }
     assertThat(listNames("queue", "snapshots")).isEmpty();
   }
