@@ -12,3 +12,5 @@ Counting alone would have left 55 markers at 4,096 streams; sharing leaves about
 **Test.** `ClosedCutsTest`.
 
 **Cost.** The coordinators keep fewer unshipped markers: by calculation about half as many with 128 partitions. An agent that starts with an empty directory after a longer outage of the link seeds again.
+
+**Measured.** The reproduction ran its 750 s of backlog without an exit. After ten minutes, a histogram of one coordinator showed about 30 MB of live objects, in a heap of 256 MB.
