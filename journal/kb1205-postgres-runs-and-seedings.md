@@ -6,6 +6,7 @@
 |---|---|---|---|
 | KB1205: an asynchronous failover during a seeding gave no `diverged` | The seeding compared only the marker's nonce | `openSuccessorSnapshot` makes the checks of a proposal, in the session that then copies the files | `FailoverTest.seedingDoesNotAcceptAnAsynchronousFailover` |
 | KB1013 and KB1014 after a seeding: a lost commit was only untracked | A snapshot's marker had no run ends | It inherits them | `HistoryLossTest.commitThatACrashLostBeforeASeedingIsMissing` |
+| KB2303, from a tester of that fix: likewise if the server has discarded the WAL of the crash | No scan can find the run's end | The server's `pg_last_wal_replay_lsn()` gives that of its last crash. After a later clean restart it has none, and the dependency counts as untracked | `HistoryLossTest.commitThatACrashLostIsMissingAlsoIfTheServerHasDiscardedThatWal` |
 | KB1202: a discarded position hid later reads | The history had no run, which [it now has](postgres-lost-commits.md). The script then showed a false flag: a position of a run between two markers was missing while it was beyond the WAL's end | After an end that has lost no commit, such a position is unverifiable, as it already was once the WAL had passed it | `HistoryLossTest.discardedPositionOfAnUnseenRunNeitherFlagsNorHidesALaterRead` |
 | KB1211: a reader's position in a lost history flagged the cuts after each `acknowledge` | It was missing in every epoch | The seeding that accepts a loss lists the earlier runs as abandoned, and their positions are unverifiable. The break flags the cuts until it is acknowledged | `HistoryLossTest.positionOfAHistoryWhoseLossASeedingHasAcceptedIsNotMissingAgain` |
 

@@ -178,6 +178,18 @@ class HistoryLossTest {
   }
 
   @Test
+  void commitThatACrashLostIsMissingAlsoIfTheServerHasDiscardedThatWal() throws Exception {
+    backup.source.close();
+    List<ExternalDependency> lost = List.of(loseCommitInACrash());
+    recycleSegments(4);
+    assertThatThrownBy(backup::replaceAgent).isInstanceOf(SourceTrimmedException.class);
+
+    backup.seedWithoutLoss();
+
+    assertThat(backup.source.extendMarker(backup.proposeMarker(), lost).missing()).isEqualTo(lost);
+  }
+
+  @Test
   void discardedPositionOfAnUnseenRunNeitherFlagsNorHidesALaterRead() throws Exception {
     backup.source.reconnect();
     server.stop();

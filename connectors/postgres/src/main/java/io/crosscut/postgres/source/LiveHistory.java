@@ -117,7 +117,13 @@ final class LiveHistory implements WalInput {
       return readEndPosition(previous);
     } catch (SourceTrimmedException | SourceDamagedException _) {
       WalPosition end = readEndPosition(null);
-      return end.probe().isInRunOf(previous.probe()) ? previous.withProbe(end.probe()) : end;
+      if (end.probe().timeline() != previous.probe().timeline()) {
+        return end;
+      }
+      WalPosition successor = previous.withProbe(end.probe());
+      return end.probe().isInRunOf(previous.probe())
+          ? successor
+          : RunEndFinder.findLastCrash(getSession()).map(successor::addRunEnd).orElse(successor);
     }
   }
 

@@ -3,6 +3,7 @@ package io.crosscut.postgres.source;
 import io.crosscut.postgres.PostgresConfig;
 import io.crosscut.postgres.server.PrimarySession;
 import io.crosscut.postgres.server.ReplicaSurvey;
+import io.crosscut.postgres.wal.Lsn;
 import io.crosscut.postgres.wal.RunEnd;
 import io.crosscut.postgres.wal.TimelineHistory.Fork;
 import io.crosscut.postgres.wal.WalPosition.Probe;
@@ -10,6 +11,7 @@ import io.crosscut.postgres.wal.WalRecordReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,23 @@ final class RunEndFinder {
     return new WalRecordReader(session, session.getFormat(), lastRecordLsn)
         .readRecord()
         .isShutdownCheckpoint();
+  }
+
+  /**
+   * Returns the end of the crash recovery that has started the present run, without reading WAL. It
+   * names no run, because others can have preceded the one that crashed.
+   */
+  static Optional<RunEnd> findLastCrash(PrimarySession session) throws IOException {
+    String lsn = session.getSqlConnection().queryRow("SELECT pg_last_wal_replay_lsn()").getFirst();
+    return lsn.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new RunEnd(
+                session.getHistory().timeline(),
+                0,
+                Lsn.parseLsn(lsn),
+                /* isReplicaAhead= */ false,
+                session.hasAsynchronousSetting(/* isFailover= */ false)));
   }
 
   /** Returns the end of the run of {@code probe} and each later fork; none if it still runs. */
