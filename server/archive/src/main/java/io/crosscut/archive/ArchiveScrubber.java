@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
  * Samples the objects of an archive, and has the damaged ones rewritten. Damage is recorded as an
  * empty object {@code damage/NUMBER-ID-N}, so that it outlasts the leader, and so that {@code
  * verify} can report it without competing for the next index. Such a report is only a hint: the
- * object is read again.
+ * object is read again, and locked again if it is intact.
  */
 final class ArchiveScrubber {
   private static final String REPORT_DIRECTORY = "damage";
@@ -76,9 +76,13 @@ final class ArchiveScrubber {
       String objectIndex = name.substring(separatorIndex);
       if (pack == null
           || !objectIndex.matches("\\d{1,18}")
-          || Long.parseLong(objectIndex) >= pack.countObjects()
-          || reader.isObjectIntact(pack, Long.parseLong(objectIndex))
-          || archiver.tryRepairPack(pack)) {
+          || Long.parseLong(objectIndex) >= pack.countObjects()) {
+        store.deleteObject(name);
+      } else if (reader.isObjectIntact(pack, Long.parseLong(objectIndex))) {
+        // An object that has been put back has no lock.
+        archiver.relockPack(pack);
+        store.deleteObject(name);
+      } else if (archiver.tryRepairPack(pack)) {
         store.deleteObject(name);
       } else {
         damagedNames.add(pack.formatObjectName(Long.parseLong(objectIndex)));

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
@@ -66,6 +67,9 @@ public final class ArchiveVerifier {
 
   /** The first damaged object of each pack. */
   private final Map<Pack, PackObject> damagedObjects = new ConcurrentHashMap<>();
+
+  /** An object of each pack that lacks its lock. */
+  private final Map<Pack, PackObject> unlockedObjects = new ConcurrentHashMap<>();
 
   public ArchiveVerifier(ObjectStore store, ArchiveKey key) throws IOException {
     this.store = store;
@@ -122,18 +126,65 @@ public final class ArchiveVerifier {
         cuts.listRanges(),
         names,
         damagedCuts.listRanges(),
-        Stream.ofNullable(index.locks())
-            .flatMap(locks -> locks.locks().stream())
-            .map(
-                lock ->
-                    new LockedCuts(lock.epochs().listRanges(), Instant.ofEpochMilli(lock.endMs())))
-            .toList());
+        verifyLocks(index));
   }
 
-  /** Asks the catalog's leader to rewrite what {@link #verifyObjects} has found damaged. */
+  /** Returns the locks of {@code index} without the cuts that need an object with a shorter one. */
+  private List<LockedCuts> verifyLocks(ArchiveIndex index) throws IOException {
+    unlockedObjects.clear();
+    Map<Pack, Long> expectedEndsByPack = CutLocks.listPackEnds(index);
+    Map<Pack, Long> shorterEndsByPack = new ConcurrentHashMap<>();
+    for (Iterator<List<PackObject>> batches =
+            PackObject.iterateBatches(expectedEndsByPack.keySet());
+        batches.hasNext(); ) {
+      var _ =
+          TaskScope.mapInParallel(
+              batches.next(),
+              THREAD_COUNT,
+              object -> {
+                long endMs =
+                    store
+                        .readLockEnd(object.pack().formatObjectName(object.index()))
+                        .toEpochMilli();
+                if (endMs < expectedEndsByPack.getOrDefault(object.pack(), 0L)) {
+                  shorterEndsByPack.merge(object.pack(), endMs, Math::min);
+                  unlockedObjects.putIfAbsent(object.pack(), object);
+                }
+                return object;
+              });
+    }
+    return Stream.ofNullable(index.locks())
+        .flatMap(locks -> locks.locks().stream())
+        .map(
+            lock -> {
+              Set<Pack> unlockedPacks = new HashSet<>(shorterEndsByPack.keySet());
+              unlockedPacks.removeIf(
+                  pack -> shorterEndsByPack.getOrDefault(pack, 0L) >= lock.endMs());
+              return new LockedCuts(
+                  lock.epochs().subtract(index.listCutsThatUse(unlockedPacks)).listRanges(),
+                  Instant.ofEpochMilli(lock.endMs()));
+            })
+        .filter(locked -> !locked.cuts().isEmpty())
+        .toList();
+  }
+
+  /** Returns whether Object Lock is configured, and {@link #verifyObjects} has missed a lock. */
+  public boolean needsLocks() {
+    return store.findLocker().isPresent() && !unlockedObjects.isEmpty();
+  }
+
+  /**
+   * Asks the catalog's leader to rewrite what {@link #verifyObjects} has found damaged, and to lock
+   * what it has found unlocked.
+   */
   public void requestRepairs() throws IOException {
     for (PackObject object : damagedObjects.values()) {
       ArchiveScrubber.reportDamage(store, object);
+    }
+    if (needsLocks()) {
+      for (PackObject object : unlockedObjects.values()) {
+        ArchiveScrubber.reportDamage(store, object);
+      }
     }
   }
 

@@ -24,6 +24,7 @@ import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -104,6 +105,8 @@ public final class Archiver {
     if (stored.number() == 0) {
       keyring.requireConditionalWrites();
     }
+    requireCurrentIndex(stored);
+    locker.lockCopiedArchive(stored);
     acceptIndex(stored);
   }
 
@@ -121,7 +124,7 @@ public final class Archiver {
         : Keyring.createKeyring(context.store(), context.key());
   }
 
-  private void acceptIndex(ArchiveIndex newest) throws IOException {
+  private void requireCurrentIndex(ArchiveIndex newest) throws IOException {
     if (newest.archiveId() != state.archiveId()) {
       throw new IOException(
           context.store()
@@ -133,6 +136,10 @@ public final class Archiver {
           "the archive %s has index %s, but had index %s; restore its newer objects"
               .formatted(context.store(), newest.number(), state.content().indexNumber()));
     }
+  }
+
+  private void acceptIndex(ArchiveIndex newest) throws IOException {
+    requireCurrentIndex(newest);
     locker.lockIndex(newest);
     stored = newest;
     index = newest.updateMetadata(metadata);
@@ -170,8 +177,42 @@ public final class Archiver {
       acceptIndex(stored);
       scrubObjects();
       throw e;
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      try {
+        releaseSpace();
+      } catch (IOException secondFailure) {
+        e.addSuppressed(secondFailure);
+      }
+      throw e;
     }
     scrubObjects();
+  }
+
+  /**
+   * Deletes what has expired, and the uploads of a failed round, without copying a cut. The store
+   * may be full, and an object may be deleted only after a commit.
+   */
+  private void releaseSpace() throws IOException {
+    if (stored.number() == 0) {
+      return;
+    }
+    // A failed commit can have taken effect.
+    acceptIndex(indexes.readNewestIndex().orElse(stored));
+    if (hasExpiredPacks()) {
+      indexes.deletePredecessors(stored);
+      commitIndex();
+      sweepObjects();
+    } else if (!context.store().listNames(Pack.formatDirectory(stored.number() + 1)).isEmpty()) {
+      commitIndex();
+    }
+    moveExpiredReferences();
+  }
+
+  private boolean hasExpiredPacks() {
+    return index.retainCuts(metadata.retention().listRetainedEpochs()).listPacks().size()
+        < index.listPacks().size();
   }
 
   private void updateContent(IntervalSet lostEpochs, Duration epochInterval) throws IOException {
@@ -181,9 +222,9 @@ public final class Archiver {
     sweepObjects();
     // An unreadable old hold must not stop the floor, so the later cuts come first.
     copyCuts(cuts.intersect(IntervalSet.ofRange(retention.floorEpoch(), Topology.MAX_EPOCH)));
-    ArchiveIndex retained = index.retainCuts(retention.listRetainedEpochs());
-    if (retained.listPacks().size() < index.listPacks().size()
-        || index.metadata().differsFrom(stored.metadata())) {
+    if (hasExpiredPacks()
+        || index.metadata().differsFrom(stored.metadata())
+        || locker.hasPendingLocks(stored, index)) {
       commitIndex();
     }
     for (long epoch : retention.listBaseEpochs()) {
@@ -211,6 +252,10 @@ public final class Archiver {
     return stored;
   }
 
+  void relockPack(Pack pack) throws IOException {
+    locker.relockPacks(stored, pack::equals);
+  }
+
   /** Copies the content of a damaged pack again, and returns whether no cut needs it any more. */
   boolean tryRepairPack(Pack pack) throws IOException {
     long floorEpoch = metadata.retention().floorEpoch();
@@ -221,7 +266,8 @@ public final class Archiver {
       commitIndex();
     }
     if (repair.needsStartAt(index, floorEpoch)) {
-      copyStarts(floorEpoch, 0);
+      // The standbys' newest base can precede the floor.
+      copyStarts(floorEpoch, 1);
     }
     return !stored.listPacks().contains(pack);
   }

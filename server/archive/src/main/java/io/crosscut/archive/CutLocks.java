@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cuts of one index that Object Lock protects. Every pack that the index needs for such a cut
@@ -20,7 +21,11 @@ import java.util.TreeMap;
  */
 record CutLocks(List<CutLock> locks, long indexEndMs) {
   /** The cuts {@code epochs} are locked until {@code endMs}, by the store's clock. */
-  record CutLock(IntervalSet epochs, long endMs) {}
+  record CutLock(IntervalSet epochs, long endMs) {
+    private boolean addsCutTo(Map<Long, IntervalSet> cutsByEnd) {
+      return !epochs.subtract(cutsByEnd.getOrDefault(endMs, IntervalSet.EMPTY)).isEmpty();
+    }
+  }
 
   /**
    * New cuts share a date for this fraction of the retention. The bases and layers that they need
@@ -63,11 +68,7 @@ record CutLocks(List<CutLock> locks, long indexEndMs) {
     return new CutLocks(
         locks,
         locks.stream()
-            .filter(
-                lock ->
-                    !lock.epochs()
-                        .subtract(storedCutsByEnd.getOrDefault(lock.endMs(), IntervalSet.EMPTY))
-                        .isEmpty())
+            .filter(lock -> lock.addsCutTo(storedCutsByEnd))
             .mapToLong(CutLock::endMs)
             .reduce(regularEndMs, Math::max));
   }
@@ -94,6 +95,15 @@ record CutLocks(List<CutLock> locks, long indexEndMs) {
       }
     }
     return endsByPack;
+  }
+
+  /** Returns whether these locks have a date for a cut that {@code earlier} lacks. */
+  boolean extendsLocks(@Nullable CutLocks earlier) {
+    Map<Long, IntervalSet> earlierCutsByEnd = new HashMap<>();
+    if (earlier != null) {
+      earlier.locks.forEach(lock -> earlierCutsByEnd.put(lock.endMs(), lock.epochs()));
+    }
+    return locks.stream().anyMatch(lock -> lock.addsCutTo(earlierCutsByEnd));
   }
 
   long findLatestEndMs() {

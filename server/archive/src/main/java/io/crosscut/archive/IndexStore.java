@@ -55,4 +55,9 @@ final class IndexStore {
   void deleteOldIndexes(ArchiveIndex newest) throws IOException {
     object.deleteVersionsBefore(newest.number() - 1);
   }
+
+  /** Frees the space for the successor of {@code newest}. A reader then repeats its listing. */
+  void deletePredecessors(ArchiveIndex newest) throws IOException {
+    object.deleteVersionsBefore(newest.number());
+  }
 }

@@ -42,6 +42,7 @@ record PackRepair(
   boolean needsStartAt(ArchiveIndex index, long epoch) {
     return index.listCutsThatUse(Set.of(damaged)).contains(epoch)
         && index.listLayersThatUse(Set.of(damaged)).stream()
+            .filter(id -> index.metadata().topology().getEpochsOf(id.getDeltas()).contains(epoch))
             .allMatch(id -> id.baseEpoch() > index.getSequence(id.getDeltas()).getStubEpoch());
   }
 

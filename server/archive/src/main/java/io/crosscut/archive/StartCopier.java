@@ -58,7 +58,7 @@ final class StartCopier {
         if (index.findLayer(id).isEmpty()) {
           changed =
               changed.putLayer(
-                  hasDeltasOf(index, id) ? createReference(index, id) : copyParts(layer));
+                  hasDeltasOf(index, id) ? referToIntactDeltas(index, layer) : copyParts(layer));
         }
       }
     }
@@ -110,9 +110,9 @@ final class StartCopier {
         LOGGER.warn("copying layer {} to the archive again: {}", id, damage.getMessage());
         changed =
             changed.putLayer(
-                copyParts(
+                copyRecords(
                     start.layers().stream()
-                        .filter(layer -> layer.sequence().equals(id) && layer.partCount() > 0)
+                        .filter(layer -> layer.sequence().equals(id))
                         .findFirst()
                         .orElseThrow(() -> damage)));
       }
@@ -166,12 +166,8 @@ final class StartCopier {
 
   /** Copies the deltas of {@code reference} from the segments into a pack of their own. */
   ArchiveIndex moveDeltas(ArchiveIndex index, ArchivedLayer reference) throws IOException {
-    SequenceId id = reference.id();
-    try (PackWriter writer = writerFactory.apply(new ArchiveSnapshot(index, packs))) {
-      writer.copyDeltas(id.getDeltas(), id.firstEpoch(), id.baseEpoch(), OptionalLong.empty());
-      return index.putLayer(
-          new ArchivedLayer(id, 0, writer.finishPack(), reference.initialChains()));
-    }
+    return index.putLayer(
+        copyDeltas(new ArchiveSnapshot(index, packs), reference.id(), reference.initialChains()));
   }
 
   private static List<SequenceId> resolveStub(ArchiveIndex index, SequenceId stub)
@@ -196,19 +192,51 @@ final class StartCopier {
         && (archived.deltaEpochs().contains(previousEpoch) || archived.hasStartAt(previousEpoch));
   }
 
-  private ArchivedLayer createReference(ArchiveIndex index, SequenceId layer) throws IOException {
+  /** Returns a reference to the segments, or a copy if this round has found one of them damaged. */
+  private ArchivedLayer referToIntactDeltas(ArchiveIndex index, StoredLayer layer)
+      throws IOException {
+    SequenceId id = layer.sequence();
+    try {
+      ArchivedLayer reference =
+          new ArchivedLayer(id, 0, null, readInitialChains(new ArchiveSnapshot(index, packs), id));
+      if (index.listPacksOf(reference).stream()
+          .noneMatch(packs.listDamagedObjects()::containsKey)) {
+        return reference;
+      }
+    } catch (CorruptDataException damage) {
+      LOGGER.warn("copying layer {} from the standbys: {}", id, damage.getMessage());
+    }
+    return copyRecords(layer);
+  }
+
+  private static long[] readInitialChains(DeltaReader source, SequenceId layer) throws IOException {
     long previousEpoch = layer.firstEpoch() - 1;
-    return new ArchivedLayer(
-        layer,
-        0,
-        null,
-        previousEpoch < layer.generation()
-            ? new long[0]
-            : new ArchiveSnapshot(index, packs)
-                .readDeltas(layer.getDeltas(), previousEpoch, previousEpoch)
-                .getFirst()
-                .manifest()
-                .chains());
+    return previousEpoch < layer.generation()
+        ? new long[0]
+        : source
+            .readDeltas(layer.getDeltas(), previousEpoch, previousEpoch)
+            .getFirst()
+            .manifest()
+            .chains();
+  }
+
+  /**
+   * Copies {@code layer} from the standbys, which have that of {@link #extendToFloor} as deltas.
+   */
+  private ArchivedLayer copyRecords(StoredLayer layer) throws IOException {
+    SequenceId id = layer.sequence();
+    return layer.partCount() > 0 || id.isSorted()
+        ? copyParts(layer)
+        : copyDeltas(context.standbys(), id, readInitialChains(context.standbys(), id));
+  }
+
+  private ArchivedLayer copyDeltas(DeltaReader source, SequenceId layer, long[] initialChains)
+      throws IOException {
+    try (PackWriter writer = writerFactory.apply(source)) {
+      writer.copyDeltas(
+          layer.getDeltas(), layer.firstEpoch(), layer.baseEpoch(), OptionalLong.empty());
+      return new ArchivedLayer(layer, 0, writer.finishPack(), initialChains);
+    }
   }
 
   ArchivedLayer copyParts(StoredLayer layer) throws IOException {

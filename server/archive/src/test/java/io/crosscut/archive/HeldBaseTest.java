@@ -47,7 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The standbys delete the base of a held cut once the archiver reports it (rule 33). */
 class HeldBaseTest {
   private static final long HELD_EPOCH = 10;
-  private static final Topology TOPOLOGY =
+  static final Topology TOPOLOGY =
       Topology.NONE.applyChange(
           new DefineSources(
               List.of(
@@ -134,7 +134,7 @@ class HeldBaseTest {
   }
 
   /** Has one unsorted layer of the deltas up to {@code floorEpoch}. */
-  private record FakeStandbys(long floorEpoch) implements HistoryReader {
+  record FakeStandbys(long floorEpoch) implements HistoryReader {
     @Override
     public StoredStart readStart(SequenceId sequence, long epoch) {
       return new StoredStart(

@@ -84,7 +84,8 @@ final class VerifyCommand implements Callable<Integer> {
     try (ObjectStore store = backupOptions.openStore(archive)) {
       ArchiveVerifier verifier = new ArchiveVerifier(store, key);
       ArchiveVerifier.Result result = verifier.verifyObjects(expectedCuts);
-      if (!result.damagedObjects().isEmpty() && !backupOptions.isArchiveAlone()) {
+      if ((!result.damagedObjects().isEmpty() || verifier.needsLocks())
+          && !backupOptions.isArchiveAlone()) {
         requestRepairs(verifier);
       }
       return new Report(report.intact() && result.intact(), report.nodes(), result, null);
@@ -101,8 +102,9 @@ final class VerifyCommand implements Callable<Integer> {
     try {
       verifier.requestRepairs();
       reportOption.printWarning(
-          "the catalog's leader rewrites the damaged objects whose data the standbys still have;"
-              + " 'crosscut status' shows an alert for the others");
+          "the catalog's leader rewrites the damaged objects whose data the standbys still have,"
+              + " and locks those that lack their Object Lock; 'crosscut status' shows an alert for"
+              + " the others");
     } catch (IOException e) {
       reportOption.printWarning("cannot request the repair of the archive: " + e.getMessage());
     }

@@ -109,6 +109,12 @@ public final class Keyring {
     object.lockVersion(locker, object.findNewestNumber(), endTime);
   }
 
+  /** Returns the date that {@link #lockKeys} has set on the newest keys. */
+  public static Instant readLockEnd(ObjectStore store) throws IOException {
+    VersionedObject object = openObject(store);
+    return object.readLockEnd(object.findNewestNumber());
+  }
+
   private static boolean isCurrentKey(ObjectStore store, ArchiveKey key) throws IOException {
     try {
       return findKeyring(store, key).isPresent();

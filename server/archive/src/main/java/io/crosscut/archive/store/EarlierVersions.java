@@ -23,6 +23,12 @@ record EarlierVersions(S3Store store, Instant time) implements ObjectStore {
   }
 
   @Override
+  public Instant readLockEnd(String name) throws IOException {
+    String versionId = store.listVersionIds(name, time).get(name);
+    return versionId == null ? Instant.EPOCH : store.readVersionLockEnd(name, versionId);
+  }
+
+  @Override
   public boolean tryCreateObject(String name, byte[] content) throws IOException {
     throw new IOException("cannot write " + name + ", because " + this + " is read-only");
   }

@@ -13,6 +13,10 @@ public interface ObjectLocker {
    */
   Instant readStoreTime() throws IOException;
 
-  /** Prevents the deletion of the object's present version until {@code endTime} at least. */
+  /**
+   * Prevents the deletion of the object's present version until {@code endTime} at least.
+   *
+   * @throws java.nio.file.NoSuchFileException if the object does not exist
+   */
   void lockObject(String name, Instant endTime) throws IOException;
 }

@@ -33,6 +33,14 @@ public interface ObjectStore extends Closeable {
     return Optional.empty();
   }
 
+  /**
+   * Returns the end of the object's lock in compliance mode, or {@link Instant#EPOCH} if the store
+   * shows no such lock or lacks the object.
+   */
+  default Instant readLockEnd(String name) throws IOException {
+    return Instant.EPOCH;
+  }
+
   /** Returns the names of the objects in {@code directory}, each with that prefix. */
   List<String> listNames(String directory) throws IOException;
 

@@ -38,7 +38,9 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectLockMode;
 import software.amazon.awssdk.services.s3.model.ObjectLockRetention;
 import software.amazon.awssdk.services.s3.model.ObjectLockRetentionMode;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
@@ -57,6 +59,8 @@ final class S3Store implements ObjectStore, ObjectLocker {
    */
   private static final int MAX_ATTEMPT_COUNT = 10;
 
+  private static final int NOT_FOUND = 404;
+  private static final int METHOD_NOT_ALLOWED = 405;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
@@ -285,10 +289,36 @@ final class S3Store implements ObjectStore, ObjectLocker {
                               .mode(ObjectLockRetentionMode.COMPLIANCE)
                               .retainUntilDate(endTime)));
     } catch (SdkException e) {
+      if (hasStatus(e, NOT_FOUND) || hasStatus(e, METHOD_NOT_ALLOWED)) {
+        // Throws for an absent object or a delete marker. Both statuses have other causes too.
+        var _ = readRange(name, 0, 1);
+      }
       // The store refuses to shorten a lock.
       if (!(e instanceof S3Exception && isLockedThrough(name, endTime))) {
         throw convertFailure("lock", name, e);
       }
+    }
+  }
+
+  @Override
+  public Instant readLockEnd(String name) throws IOException {
+    return readVersionLockEnd(name, null);
+  }
+
+  /** Acts like {@link #readLockEnd}. A null {@code versionId} selects the current version. */
+  Instant readVersionLockEnd(String name, @Nullable String versionId) throws IOException {
+    try {
+      HeadObjectResponse response =
+          client.headObject(
+              request -> request.bucket(bucket).key(prefix + name).versionId(versionId));
+      return response.objectLockMode() == ObjectLockMode.COMPLIANCE
+          ? response.objectLockRetainUntilDate()
+          : Instant.EPOCH;
+    } catch (SdkException e) {
+      if (hasStatus(e, NOT_FOUND)) {
+        return Instant.EPOCH;
+      }
+      throw convertFailure("read the lock of", name, e);
     }
   }
 

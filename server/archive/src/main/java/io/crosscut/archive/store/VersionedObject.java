@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -161,6 +162,14 @@ public final class VersionedObject {
     for (String name : names) {
       locker.lockObject(name, endTime);
     }
+  }
+
+  /** Returns the later lock date of the two copies of version {@code number}. */
+  public Instant readLockEnd(long number) throws IOException {
+    return Collections.max(
+        List.of(
+            store.readLockEnd(formatName(number)),
+            store.readLockEnd(formatName(number) + COPY_SUFFIX)));
   }
 
   public void deleteVersionsBefore(long number) throws IOException {

@@ -9,6 +9,7 @@ import io.crosscut.servers.s3.S3Server;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** The same contract for a directory and for a real MinIO with TLS. */
 class ObjectStoreTest {
@@ -95,6 +97,30 @@ class ObjectStoreTest {
       assertThatThrownBy(((ObjectLocker) store)::readStoreTime)
           .isInstanceOf(IOException.class)
           .hasMessageContaining("object_lock = true needs a bucket with Object Lock");
+    }
+  }
+
+  @Test
+  void readsLocksAndNamesAnAbsentObjectThatCannotBeLocked() throws IOException {
+    try (S3Client client = server.createClientBuilder().build()) {
+      client.createBucket(request -> request.bucket("locked").objectLockEnabledForBucket(true));
+    }
+    try (ObjectStore store = openStore("s3", "locked")) {
+      ObjectLocker locker = (ObjectLocker) store;
+      Instant endTime = locker.readStoreTime().plusSeconds(3600);
+      assertThat(store.tryCreateObject("packs/1/x", new byte[1])).isTrue();
+      assertThat(store.readLockEnd("packs/1/x")).isEqualTo(Instant.EPOCH);
+      locker.lockObject("packs/1/x", endTime);
+      assertThat(store.readLockEnd("packs/1/x")).isEqualTo(endTime);
+
+      store.deleteObject("packs/1/x");
+      for (String name : List.of("packs/1/x", "packs/1/absent")) {
+        assertThat(store.readLockEnd(name)).isEqualTo(Instant.EPOCH);
+        assertThatThrownBy(() -> locker.lockObject(name, endTime))
+            .isInstanceOf(NoSuchFileException.class);
+      }
+      assertThat(new EarlierVersions((S3Store) store, endTime).readLockEnd("packs/1/x"))
+          .isEqualTo(endTime);
     }
   }
 
