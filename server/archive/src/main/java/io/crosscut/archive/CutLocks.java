@@ -54,6 +54,7 @@ record CutLocks(List<CutLock> locks, long indexEndMs) {
           retention
               .getPolicy()
               .findHoldTerms(epoch)
+              .filter(terms -> !terms.isHeldForBreak() || terms.endsAtMs() > regularEndMs)
               .flatMap(HoldTerms::findEndTime)
               .map(Instant::toEpochMilli)
               .orElse(regularEndMs);

@@ -101,6 +101,19 @@ class ArchiveLockTest extends ArchiverTestBase {
     assertThat(readIndex().number()).isEqualTo(number);
   }
 
+  @Test
+  void holdForABreakIsRenewedAfterItsEnd() throws IOException {
+    holds =
+        List.of(
+            new HoldTerms(
+                8, "daily", store.time.toEpochMilli(), HoldTerms.UNLIMITED_DURATION_MS, 0));
+    store.time = store.time.plus(Duration.ofDays(1));
+
+    runRound(15);
+
+    assertThat(store.readLockEnd(findSegmentObject(8))).isEqualTo(store.time.plus(PERIOD));
+  }
+
   private static LockedCuts createLock(long firstEpoch, long lastEpoch, Instant endTime) {
     return new LockedCuts(IntervalSet.ofRange(firstEpoch, lastEpoch).listRanges(), endTime);
   }

@@ -18,7 +18,10 @@ record HoldDescription(long epoch, String label, @Nullable Instant until) {
     return new HoldDescription(
         epoch,
         terms.map(HoldTerms::label).orElse(""),
-        terms.flatMap(HoldTerms::findEndTime).orElse(null));
+        terms
+            .filter(each -> !each.isHeldForBreak() || each.endsAtMs() > System.currentTimeMillis())
+            .flatMap(HoldTerms::findEndTime)
+            .orElse(null));
   }
 
   /** Returns the words that follow "held", which are none without a label and an end. */

@@ -3,7 +3,10 @@ package io.crosscut.standby.catalog;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CutFlags;
 import io.crosscut.protocol.message.CutFlags.Flag;
+import io.crosscut.protocol.message.DecisionProtocol.PlaceHold;
+import io.crosscut.protocol.message.HoldTerms;
 import io.crosscut.protocol.message.Retention;
+import io.crosscut.standby.catalog.CatalogCommand.Execute;
 import io.crosscut.standby.catalog.CatalogCommand.HoldClosedCut;
 import java.util.Comparator;
 import java.util.List;
@@ -13,8 +16,8 @@ import java.util.Optional;
 final class AutomaticHolds {
   private AutomaticHolds() {}
 
-  /** Returns the command for the oldest break that {@code state} has not handled. */
-  static Optional<HoldClosedCut> findBreakHold(CatalogState state, CatalogHost host, long timeMs) {
+  /** Returns the next command for the oldest break that {@code state} has not handled. */
+  static Optional<CatalogCommand> findBreakHold(CatalogState state, CatalogHost host, long timeMs) {
     CutFlags breaks =
         CutFlags.create(host.getTopology(), state.retention())
             .removeDroppedBreaks(host.getTopology(), host.getWatermark());
@@ -45,7 +48,25 @@ final class AutomaticHolds {
                     // break.
                     sharesIncident(flag, contentFlags.contains(flag) ? contentFlags : flags)
                         ? 0
-                        : selectCut(flag, state.retention(), host)));
+                        : selectCut(flag, state.retention(), host)))
+        .map(command -> preserveTerms(command, state.retention()));
+  }
+
+  /**
+   * {@code command} would erase the label and the end of an existing hold. Such a hold is placed
+   * again for the break instead, and the following command only marks the break as handled.
+   */
+  private static CatalogCommand preserveTerms(HoldClosedCut command, Retention retention) {
+    HoldTerms terms = retention.getPolicy().findHoldTerms(command.heldEpoch()).orElse(null);
+    if (terms == null) {
+      return command;
+    }
+    return terms.isHeldForBreak()
+        ? new HoldClosedCut(command.timeMs(), command.lastClosedEpoch(), 0)
+        : new Execute(
+            command.timeMs(),
+            new PlaceHold(
+                terms.epoch(), terms.label(), terms.endsAtMs(), HoldTerms.UNLIMITED_DURATION_MS));
   }
 
   /** Returns the provisional hold that must accompany {@code floorEpoch}, or 0. */

@@ -19,7 +19,6 @@ import io.crosscut.protocol.message.DecisionProtocol.SetArchiveRetention;
 import io.crosscut.protocol.message.DecisionProtocol.SetRetention;
 import io.crosscut.protocol.message.DecisionProtocol.Unavailable;
 import io.crosscut.standby.catalog.CatalogCommand.Execute;
-import io.crosscut.standby.catalog.CatalogCommand.HoldClosedCut;
 import io.crosscut.standby.catalog.CatalogCommand.RecoverRetention;
 import io.crosscut.standby.catalog.CatalogCommand.Tick;
 import io.crosscut.standby.catalog.CatalogState.RenewedLease;
@@ -135,7 +134,7 @@ final class CatalogProposer {
       return;
     }
     Tick tick = createTick();
-    Optional<HoldClosedCut> breakHold = AutomaticHolds.findBreakHold(state, host, tick.timeMs());
+    Optional<CatalogCommand> breakHold = AutomaticHolds.findBreakHold(state, host, tick.timeMs());
     Optional<CatalogCommand> scheduledCommand =
         schedule.findCommand(state, host, tick.timeMs(), clock.getWallMicros() / 1000);
     Optional<CatalogCommand.UpdateArchive> archiveUpdate =

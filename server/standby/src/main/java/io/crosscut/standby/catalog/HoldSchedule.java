@@ -111,6 +111,7 @@ final class HoldSchedule {
         && retention
             .getPolicy()
             .findHoldTerms(hold.epoch())
+            .filter(terms -> !terms.isHeldForBreak())
             .flatMap(HoldTerms::findEndTime)
             .filter(end -> end.toEpochMilli() < hold.endsAtMs())
             .isEmpty();

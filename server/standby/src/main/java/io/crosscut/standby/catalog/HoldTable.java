@@ -50,7 +50,8 @@ final class HoldTable {
 
   /** Returns whether {@code epoch} is held by an operator or the schedule, and not for a break. */
   boolean hasTerms(long epoch) {
-    return termsByEpoch.containsKey(epoch);
+    HoldTerms terms = termsByEpoch.get(epoch);
+    return terms != null && !terms.isHeldForBreak();
   }
 
   boolean isHeld(long epoch) {
