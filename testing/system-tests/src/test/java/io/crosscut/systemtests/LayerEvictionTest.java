@@ -2,16 +2,23 @@ package io.crosscut.systemtests;
 
 import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.DeltaClient;
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.workload.Workload;
+import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ArchiveConfig;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.config.HostConfig;
 import io.crosscut.protocol.frame.SequenceId;
+import io.crosscut.restore.directory.HostCopy;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,8 +27,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -156,6 +165,45 @@ final class LayerEvictionTest extends ClusterTestBase {
 
   @Test
   @Order(4)
+  void dryRunsFailWithoutTheArchiveKey() throws Exception {
+    Path configFile = cluster.getConfigFile().resolveSibling("without-key.toml");
+    ClusterConfig config =
+        cluster
+            .getConfig()
+            .withHistory(
+                null,
+                ArchiveConfig.forDirectory(archive.directory(), directory.resolve("absent.key")));
+    ConfigFiles.write(new SystemDisk(), configFile, config);
+    Path outputDirectory = directory.resolve("unused");
+
+    for (List<String> command : List.of(List.of("restore", "--cut=latest"), List.of("promote"))) {
+      List<Object> arguments =
+          Stream.<Object>concat(
+                  command.stream(), Stream.of("--dry-run", "--output", outputDirectory))
+              .toList();
+      Result refusal =
+          CrosscutProcess.runInProcess(
+              Stream.concat(arguments.stream(), Stream.of("--config", configFile)));
+      assertThat(refusal.exitCode()).isEqualTo(2);
+      assertThat(refusal.errorOutput()).contains("absent.key is not a readable file");
+      runCommand(arguments.toArray()).requireSuccess();
+    }
+    HostConfig host =
+        new HostConfig(
+            "failover", null, config.standbys().getFirst().address(), outputDirectory, Map.of());
+    Set<String> sourceNames =
+        config.sources().stream().map(SourceConfig::name).collect(Collectors.toSet());
+    try (CatalogClient keyless = new CatalogClient(config);
+        DeltaClient deltas = new DeltaClient(keyless);
+        HostCopy copy = new HostCopy(config, host, keyless, deltas)) {
+      assertThatThrownBy(() -> copy.requireEvictedLayers(sourceNames))
+          .hasMessageContaining("absent.key is not a readable file");
+      copy.requireEvictedLayers(Set.of());
+    }
+  }
+
+  @Test
+  @Order(5)
   void aWarmCopyIsPromotedWithoutTheArchive() throws Exception {
     Path copyDirectory = directory.resolve("copy");
     CrosscutProcess follower =

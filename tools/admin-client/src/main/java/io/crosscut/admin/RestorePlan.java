@@ -2,6 +2,7 @@ package io.crosscut.admin;
 
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.protocol.topology.HistoryBreak;
+import java.io.IOException;
 import java.util.List;
 
 /**
@@ -18,4 +19,11 @@ public record RestorePlan(long epoch, List<SourcePlan> sources, List<HistoryBrea
    *     needs {@link DeltaRange#resolveStub}
    */
   public record SourcePlan(SourceTopology source, List<DeltaRange> ranges) {}
+
+  /** Throws unless {@code reader} finds the layers that only the archive has. */
+  public void requireEvictedLayers(DeltaReader reader) throws IOException {
+    for (SourcePlan source : sources) {
+      var _ = DeltaRange.resolveStub(reader, source.ranges());
+    }
+  }
 }

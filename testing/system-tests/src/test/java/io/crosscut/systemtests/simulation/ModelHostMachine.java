@@ -56,6 +56,11 @@ final class ModelHostMachine implements HostMachine {
   }
 
   @Override
+  public CompletableFuture<Void> checkEvictedLayers(HostPlacement placement) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
   public CompletableFuture<Void> checkPlacement(int timeline, HostPlacement placement) {
     return CompletableFuture.completedFuture(null);
   }

@@ -62,10 +62,19 @@ public record ColdRestore(
     return dataSelection.isPartial() ? dataSelection.formatOptions() : null;
   }
 
+  /** Returns the plan of cut {@code epoch}, after the checks of a dry run. */
+  public RestorePlan planRestore(long epoch) throws IOException {
+    RestorePlan plan = planSelectedData(epoch);
+    try (DeltaClient deltas = catalog.openDeltaClient()) {
+      plan.requireEvictedLayers(deltas.getReader());
+    }
+    return plan;
+  }
+
   /**
    * Returns the plan of the selected data of cut {@code epoch}, if the directory can receive it.
    */
-  public RestorePlan planRestore(long epoch) throws IOException {
+  private RestorePlan planSelectedData(long epoch) throws IOException {
     RestorePlan plan = dataSelection.selectSources(catalog.planRestore(epoch));
     directory.validateDestinations(config, plan);
     return plan;
@@ -89,7 +98,7 @@ public record ColdRestore(
                 ? null
                 : new BackgroundLease(
                     config, deltas, purpose, () -> epoch, listener::printWarning)) {
-      RestorePlan plan = planRestore(epoch);
+      RestorePlan plan = planSelectedData(epoch);
       directory.requireLock();
       directory.initializeState(
           new RestoreState.Request(selection.formatOption(), epoch, formatDataSelection()));

@@ -6,6 +6,7 @@ import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.DeltaClient;
 import io.crosscut.admin.RestorePlan;
 import io.crosscut.admin.RestorePlan.SourcePlan;
+import io.crosscut.admin.WatermarkReader;
 import io.crosscut.connector.restore.HostRestoreTarget.Activation;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
@@ -13,10 +14,12 @@ import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.HostConfig;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.HostPlacement;
 import io.crosscut.protocol.message.HostProtocol.SourceDecisions;
 import io.crosscut.protocol.message.HostProtocol.TransactionDecisions;
+import io.crosscut.protocol.topology.Topology;
 import io.crosscut.restore.Follower;
 import io.crosscut.restore.Restorer;
 import java.io.Closeable;
@@ -112,6 +115,21 @@ public final class HostCopy implements Closeable {
             opened.guard::requireContinuedHistory,
             listener)
         .followUntil(Thread::interrupted);
+  }
+
+  /**
+   * Throws unless the archive's layers of {@code sourceNames} are found, which an incomplete or
+   * damaged copy needs. It does not open the copy, so any thread may call it.
+   */
+  public void requireEvictedLayers(Set<String> sourceNames) throws IOException {
+    WatermarkReader.Reading reading = catalog.readWatermark();
+    Topology topology = catalog.getTopology(reading);
+    for (SequenceId stub : reading.getRetention().listStubs()) {
+      if (sourceNames.contains(stub.source())
+          && topology.getEpochsOf(stub.getDeltas()).contains(reading.watermark().epoch())) {
+        var _ = catalog.getDeltaReader().resolveStub(stub);
+      }
+    }
   }
 
   /** Applies cut {@code epoch} to {@code sourceNames}, and returns their part of its plan. */

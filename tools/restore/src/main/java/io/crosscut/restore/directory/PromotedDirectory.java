@@ -45,12 +45,16 @@ public final class PromotedDirectory implements PromotionTarget {
   }
 
   @Override
-  public List<String> describeActivation(RestorePlan plan, @Nullable Promotion committed)
-      throws IOException {
+  public List<String> describeActivation(
+      CatalogClient catalog, RestorePlan plan, @Nullable Promotion committed) throws IOException {
     requireOwnTimeline();
     try (RestoreDirectory output = new RestoreDirectory(directory, production.clusterId(), true)) {
       if (committed != null && !committed.location().equals(describeLocation())) {
         return List.of("Timeline %d belongs to %s.".formatted(timeline, committed.location()));
+      }
+      // A warm copy needs them too if it is incomplete or damaged, which only reading it shows.
+      if (output.readAppliedCut().isEmpty()) {
+        plan.requireEvictedLayers(catalog.getDeltaReader());
       }
       return List.of(
           "%s %s, and %s %s."

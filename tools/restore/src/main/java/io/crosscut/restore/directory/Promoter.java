@@ -103,7 +103,8 @@ public record Promoter(
           committed != null
               ? committed.getEpoch()
               : requireNonNullElse(getEarlierEpoch(), catalog.readWatermark().watermark().epoch());
-      List<String> steps = target.describeActivation(catalog.planRestore(epoch), committed);
+      List<String> steps =
+          target.describeActivation(catalog, catalog.planRestore(epoch), committed);
       decisions.awaitStoredCut(epoch, timeout);
       CutCaveats caveats = catalog.readRestorableCuts().getCaveats(epoch);
       return new Plan(

@@ -26,8 +26,8 @@ public interface PromotionTarget extends Closeable {
    *
    * @param committed the timeline's promotion, if the catalog has one
    */
-  List<String> describeActivation(RestorePlan plan, @Nullable Promotion committed)
-      throws IOException;
+  List<String> describeActivation(
+      CatalogClient catalog, RestorePlan plan, @Nullable Promotion committed) throws IOException;
 
   /** Excludes followers and other promotions until this object is closed. */
   void acquireTarget() throws IOException;

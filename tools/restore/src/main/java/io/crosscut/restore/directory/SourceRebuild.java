@@ -131,6 +131,9 @@ public record SourceRebuild(
       String dataDirectory = support == null ? null : support.getDataDirectory(request).toString();
       boolean needsReseed = support != null && !readsOrigin(connector);
       if (isDryRun) {
+        if (finished.isEmpty()) {
+          planSource(catalog, request).requireEvictedLayers(deltas.getReader());
+        }
         return new Result(sourceName, epoch, endedAt, 0, dataDirectory, needsReseed, null, true);
       }
       disk.createDirectories(outputDirectory);

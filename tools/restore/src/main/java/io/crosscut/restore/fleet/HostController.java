@@ -526,7 +526,10 @@ public final class HostController {
           machine.checkPlacement(received.timeline(), received.placement()),
           _ -> {
             if (received.isDryRun()) {
-              connection.send(new HostPrepared(received.id(), 0, null));
+              handleResult(
+                  machine.checkEvictedLayers(received.placement()),
+                  _ -> connection.send(new HostPrepared(received.id(), 0, null)),
+                  cause -> connection.send(new HostPrepared(received.id(), 0, cause)));
             } else if (received.id() == newestRequestId) {
               request = received;
               updateState();

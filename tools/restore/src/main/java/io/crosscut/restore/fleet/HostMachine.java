@@ -18,6 +18,9 @@ public interface HostMachine {
   /** Fails unless this host's keys, ports and configuration suffice for {@code placement}. */
   CompletableFuture<Void> checkPlacement(int timeline, HostPlacement placement);
 
+  /** Fails unless this host finds the evicted layers of its sources in {@code placement}. */
+  CompletableFuture<Void> checkEvictedLayers(HostPlacement placement);
+
   /** A task: keeps the sources among {@code nodeNames} at the newest cut, until it fails. */
   CompletableFuture<Void> followSources(Set<String> nodeNames);
 

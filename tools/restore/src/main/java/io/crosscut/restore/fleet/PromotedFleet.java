@@ -77,8 +77,8 @@ public final class PromotedFleet implements PromotionTarget {
   }
 
   @Override
-  public List<String> describeActivation(RestorePlan plan, @Nullable Promotion committed)
-      throws IOException {
+  public List<String> describeActivation(
+      CatalogClient catalog, RestorePlan plan, @Nullable Promotion committed) throws IOException {
     if (committed != null) {
       return isOwnerOf(committed)
           ? describeHosts(requireNonNull(committed.placement()))

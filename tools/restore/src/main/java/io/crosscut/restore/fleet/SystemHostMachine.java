@@ -95,6 +95,20 @@ public final class SystemHostMachine implements HostMachine, Closeable {
   }
 
   @Override
+  public CompletableFuture<Void> checkEvictedLayers(HostPlacement placement) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    otherThreads.execute(
+        () ->
+            completeWith(
+                result,
+                () -> {
+                  copy.requireEvictedLayers(placement.listNodeNames(host.name()));
+                  return null;
+                }));
+    return result;
+  }
+
+  @Override
   public CompletableFuture<Void> followSources(Set<String> nodeNames) {
     return startCopyTask(
         () -> {
