@@ -5,14 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.OpenTransaction;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.apache.kafka.common.utils.internals.CloseableIterator;
 
 /** A record batch, with its bytes as the broker stores them. Nobody moves their position. */
@@ -21,6 +25,12 @@ public record LogBatch(RecordBatch header, ByteBuffer bytes) {
   @FunctionalInterface
   public interface RecordVisitor {
     void visitRecord(Record record) throws IOException;
+  }
+
+  /** Receives a record whose {@code content} is its key, value and headers in Kafka's encoding. */
+  @FunctionalInterface
+  public interface EncodedRecordVisitor {
+    void visitRecord(long offset, long timestampMs, ByteBuffer content) throws IOException;
   }
 
   /** Splits {@code log} into batches, and omits an incomplete last one. */
@@ -64,6 +74,24 @@ public record LogBatch(RecordBatch header, ByteBuffer bytes) {
     try (CloseableIterator<Record> records = header.streamingIterator(BufferSupplier.create())) {
       while (records.hasNext()) {
         visitor.visitRecord(records.next());
+      }
+    }
+  }
+
+  /** Unlike {@link #visitRecords}, this keeps the bytes of a header name that is not UTF-8. */
+  public void visitEncodedRecords(EncodedRecordVisitor visitor) throws IOException {
+    if (header.isControlBatch() || countRecords() == 0) {
+      return;
+    }
+    DefaultRecordBatch batch = (DefaultRecordBatch) header;
+    try (InputStream records = batch.recordInputStream(BufferSupplier.create())) {
+      for (int index = 0; index < countRecords(); index++) {
+        ByteBuffer body = ByteBuffer.wrap(records.readNBytes(ByteUtils.readVarint(records)));
+        // The first byte has attributes, of which Kafka defines none.
+        long createTimeMs = batch.baseTimestamp() + ByteUtils.readVarlong(body.position(1));
+        long offset = batch.baseOffset() + ByteUtils.readVarint(body);
+        boolean hasAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
+        visitor.visitRecord(offset, hasAppendTime ? batch.maxTimestamp() : createTimeMs, body);
       }
     }
   }

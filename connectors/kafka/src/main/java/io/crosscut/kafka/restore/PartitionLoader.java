@@ -4,6 +4,7 @@ import io.crosscut.kafka.broker.ClientSettings;
 import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.cut.PartitionId;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -13,8 +14,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +72,9 @@ final class PartitionLoader {
     cut.scanCommittedBatches(
         streamIndex,
         stored ->
-            stored.visitRecords(record -> addRecord(record, stored.header().compressionType())));
+            stored.visitEncodedRecords(
+                (offset, timestampMs, content) ->
+                    addRecord(offset, timestampMs, content, stored.header().compressionType())));
     if (preservesOffsets) {
       // New records must not get an offset that a row or a group already names.
       moveToOffset(partition.prefix().endOffset());
@@ -82,24 +85,26 @@ final class PartitionLoader {
     return new LoadedPartition(offsetsByGroup, appender.getAppendedBytes() - deletedBytes);
   }
 
-  private void addRecord(Record record, CompressionType compression) throws IOException {
-    if (record.offset() < partition.startOffset()) {
+  private void addRecord(
+      long offset, long timestampMs, ByteBuffer content, CompressionType compression)
+      throws IOException {
+    if (offset < partition.startOffset()) {
       return;
     }
+    int recordBytes = DefaultRecord.MAX_RECORD_OVERHEAD + content.remaining();
     if (preservesOffsets) {
-      moveToOffset(record.offset());
+      moveToOffset(offset);
     }
-    mapGroupsThrough(record.offset());
+    mapGroupsThrough(offset);
     if (batch != null
-        && (batchBytes + record.sizeInBytes() > BATCH_BYTES
-            || batch.getCompression() != compression)) {
+        && (batchBytes + recordBytes > BATCH_BYTES || batch.getCompression() != compression)) {
       sendBatch();
     }
     if (batch == null) {
       batch = new BatchBuilder(compression);
     }
-    batch.addRecord(record.timestamp(), record.key(), record.value(), record.headers());
-    batchBytes += record.sizeInBytes();
+    batch.addRecord(timestampMs, content);
+    batchBytes += recordBytes;
   }
 
   /** Gives the groups at or before {@code sourceOffset} the record that is written next. */
@@ -170,7 +175,7 @@ final class PartitionLoader {
   private static MemoryRecords createFiller(int recordCount) throws IOException {
     BatchBuilder filler = new BatchBuilder(CompressionType.ZSTD);
     for (int index = 0; index < recordCount; index++) {
-      filler.addRecord(0, null, null, Record.EMPTY_HEADERS);
+      filler.addEmptyRecord(0);
     }
     return filler.buildBatch();
   }

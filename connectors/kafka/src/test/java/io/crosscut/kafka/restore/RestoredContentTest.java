@@ -20,6 +20,8 @@ import io.crosscut.kafka.cut.PartitionId;
 import io.crosscut.kafka.cut.TopicDefaults;
 import io.crosscut.servers.kafka.KafkaCluster;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +37,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.Record;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -168,19 +169,13 @@ class RestoredContentTest {
   @Test
   void recordsKeepTimestampsBefore1970() throws Exception {
     List<Long> timestampsMs = List.of(-86_400_000L, -1L, System.currentTimeMillis(), -2L);
-    try (Admin admin = production.createAdmin()) {
-      Uuid topicId =
-          admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).topicId();
-      try (PartitionAppender appender =
-          new PartitionAppender(
-              TestBackup.createConfig(production, null), new PartitionId(topic, 0), topicId)) {
-        for (CompressionType compression : CompressionType.values()) {
-          BatchBuilder batch = new BatchBuilder(compression);
-          for (long timestampMs : timestampsMs) {
-            batch.addRecord(timestampMs, null, null, Record.EMPTY_HEADERS);
-          }
-          appender.appendBatch(batch.buildBatch(), timestampsMs.size());
+    try (PartitionAppender appender = openProductionLog()) {
+      for (CompressionType compression : CompressionType.values()) {
+        BatchBuilder batch = new BatchBuilder(compression);
+        for (long timestampMs : timestampsMs) {
+          batch.addEmptyRecord(timestampMs);
         }
+        appender.appendBatch(batch.buildBatch(), timestampsMs.size());
       }
     }
     backup.seedSource();
@@ -191,6 +186,34 @@ class RestoredContentTest {
         .hasSize(timestampsMs.size() * CompressionType.values().length)
         .startsWith(timestampsMs.toArray(Long[]::new))
         .isEqualTo(readTimestamps(production));
+  }
+
+  @Test
+  void headerNameThatIsNotUtf8KeepsItsBytes() throws Exception {
+    // A null key and value, and one header with a name in Latin-1 and a null value.
+    byte[] content = {1, 1, 2, 8, 'c', 'a', 'f', (byte) 0xe9, 1};
+    try (PartitionAppender appender = openProductionLog()) {
+      BatchBuilder batch = new BatchBuilder(CompressionType.NONE);
+      batch.addRecord(System.currentTimeMillis(), ByteBuffer.wrap(content));
+      appender.appendBatch(batch.buildBatch(), 1);
+    }
+    backup.seedSource();
+
+    backup.restoreCut(null);
+
+    // The official consumer would decode the name.
+    Path segment = destination.getDataDirectory(0).resolve(topic + "-0/00000000000000000000.log");
+    assertThat(Files.readAllBytes(segment)).endsWith(content);
+  }
+
+  /** Writes what the official producer refuses. */
+  private PartitionAppender openProductionLog() throws Exception {
+    try (Admin admin = production.createAdmin()) {
+      Uuid topicId =
+          admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).topicId();
+      return new PartitionAppender(
+          TestBackup.createConfig(production, null), new PartitionId(topic, 0), topicId);
+    }
   }
 
   private List<Long> readTimestamps(KafkaCluster cluster) {
