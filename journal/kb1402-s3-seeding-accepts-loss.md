@@ -16,13 +16,13 @@ baseline. After the last object, `HistoryComparison` lists the bucket again, com
 An interrupted seeding passes its baseline on.
 
 The digest cannot tell an expired version from a lost one. So it is compared only if the baseline is less than a day old, the lowest `NoncurrentDays`. If the marker topic has lost the baseline, only the
-newest version is checked.
+newest version is checked. Nor does the topic name the versions from the `max_upload_s` before the previous seeding, until a listing's digest covers them. An old disk lacks the newest version too.
 
 | Alternative | Why not |
 |---|---|
 | List in `verifyMarker` | Every takeover calls it, on the thread of the closure |
 | Give the old digest to the new generation's first listing | It would report a loss after each outage that is longer than a lifecycle rule |
 
-**Cost.** A reseed lists the bucket once more. Its node has format 2, which earlier releases cannot read.
+**Cost.** A reseed lists the bucket once more. Nodes have format 2, which earlier releases cannot read.
 
-**Tests.** `ReseedTest`; for KB1015, `S3SourceTest.lossOfTheLastWriteStopsTheNextMarkerWithoutAListing` and `lossThatOnlyAListingFindsInvalidatesTheCutsSinceThePreviousOne`.
+**Tests.** `ReseedTest`, and the last step of `S3BackupTest`; for KB1015, `S3SourceTest.lossOfTheLastWriteStopsTheNextMarkerWithoutAListing` and `lossThatOnlyAListingFindsInvalidatesTheCutsSinceThePreviousOne`.

@@ -90,7 +90,7 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
   }
 
   /** The journal is read only if the bucket is backed up. */
-  private PendingWrite startWrite() {
+  PendingWrite startWrite() {
     return context.startWrite(
         new WriteDestination(
             names.journalStreamId(),

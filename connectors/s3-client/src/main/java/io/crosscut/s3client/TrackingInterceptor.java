@@ -122,7 +122,8 @@ final class TrackingInterceptor implements ExecutionInterceptor {
     }
     if (request instanceof CreateMultipartUploadRequest upload) {
       // The token is incomplete, because the parts can depend on more than the start does.
-      DependencyToken token = new DependencyToken(call.context().getToken().dependencies(), false);
+      DependencyToken token =
+          new DependencyToken(recorder.startWrite().getToken().dependencies(), false);
       return upload.toBuilder()
           .metadata(MetadataToken.addToken(upload.bucket(), upload.key(), upload.metadata(), token))
           .build();

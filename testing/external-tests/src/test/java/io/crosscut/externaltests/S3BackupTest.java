@@ -117,6 +117,19 @@ class S3BackupTest {
     assertThat(restoreAndCountPayments(restartEpoch, "large/seeded")).isEqualTo(30);
     assertThat(restoreAndCountPayments(lastEpoch, "large/seeded", "large/untracked"))
         .isEqualTo(paymentCount);
+    assertReseedReportsLoss("receipt/31");
+  }
+
+  /** No listing is due, and the bucket keeps the cut's newest version. */
+  private void assertReseedReportsLoss(String key) throws Exception {
+    String versionId = plainClient.headObject(r -> r.bucket(BUCKET).key(key)).versionId();
+    plainClient.deleteObject(request -> request.bucket(BUCKET).key(key).versionId(versionId));
+
+    backup.runCommand("reseed", "--source", "objects");
+
+    backup.waitUntil(
+        "the seeding reports the loss of " + key,
+        () -> backup.runJsonCommand("cuts", "list").get("breaks").toString().contains(key));
   }
 
   private void startServers() throws Exception {
