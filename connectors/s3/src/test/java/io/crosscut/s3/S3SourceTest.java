@@ -226,6 +226,21 @@ class S3SourceTest {
   }
 
   @Test
+  void cutWithoutAListingDoesNotAdvanceTheSecondAge() throws Exception {
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    long listedEpoch = backup.marker.epoch();
+    putText("untracked", "1");
+    bucket.journalWrite(putText("journaled", "1"), 1);
+
+    backup.cutJournal();
+
+    assertThat(backup.getTexts()).containsOnlyKeys("journaled");
+    assertThat(new S3Connector().getAllItemsEpoch(backup.marker).orElseThrow())
+        .isEqualTo(listedEpoch)
+        .isLessThan(backup.marker.epoch());
+  }
+
+  @Test
   void falseDependenciesAndJournalRecordsStallNoCut() throws Exception {
     TestBackup backup = TestBackup.seedBucket(bucket);
     putText("key", "1");
