@@ -21,4 +21,4 @@ A producer does not learn its topic's id, so a position cannot name its history.
 - A snapshot records that the journal was replaced, if the marker topic's last node names another one, or is gone. From then on, a position beyond the end is not missing. It can have absorbed a lower
   position of the present journal, so the marker takes the whole journal, once for each proposal. A lost tail of the present journal would look the same, so the write counts as untracked.
 
-The nodes of such a bucket have format 2. `ReseedTest.positionInAReplacedJournalIsNotMissing` shows the fix.
+`ReseedTest.positionInAReplacedJournalIsNotMissing` shows the fix.

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * production.
  *
  * @param node has a negative offset in a tail
+ * @param objectStreamId like {@code journalStreamId}, 0 in a position of the first release
  * @param newestVersion shows an old disk of the bucket even if the marker topic has lost the node
  */
 public record S3Position(
@@ -36,6 +37,10 @@ public record S3Position(
     long journalStreamId,
     @Nullable ObjectVersion newestVersion) {
   private static final byte FORMAT_VERSION = 1;
+
+  /** The length of a position from before the stream ids and the newest version were appended. */
+  private static final int SHORT_BYTES = 1 + 5 * Long.BYTES;
+
   private static final int FIXED_BYTES = 1 + 7 * Long.BYTES;
 
   static S3Position createPosition(BucketNames names, Link node, Progress progress) {
@@ -59,7 +64,8 @@ public record S3Position(
 
   static S3Position decodePosition(Position position) {
     ByteBuffer input = ByteBuffer.wrap(position.bytes());
-    if (input.remaining() < FIXED_BYTES || input.get() != FORMAT_VERSION) {
+    boolean isShort = input.remaining() == SHORT_BYTES;
+    if ((!isShort && input.remaining() < FIXED_BYTES) || input.get() != FORMAT_VERSION) {
       throw new IllegalArgumentException(position + " is not an S3 position of this release");
     }
     return new S3Position(
@@ -67,9 +73,9 @@ public record S3Position(
         input.getLong(),
         input.getLong(),
         input.getLong(),
-        input.getLong(),
-        input.getLong(),
-        decodeNewestVersion(position));
+        isShort ? 0 : input.getLong(),
+        isShort ? 0 : input.getLong(),
+        isShort ? null : decodeNewestVersion(position));
   }
 
   private static @Nullable ObjectVersion decodeNewestVersion(Position position) {

@@ -29,10 +29,10 @@ public record MarkerNode(
     int untrackedCount) {
   public static final int MAX_ENTRY_COUNT = 200;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
-  /** Adds {@code isJournalReplaced} and {@code baseline}. Only nodes that have one use it. */
-  private static final int EXTENDED_FORMAT_VERSION = 2;
+  /** Lacks {@code newestVersion}, {@code isJournalReplaced} and {@code baseline}. */
+  private static final int FIRST_FORMAT_VERSION = 1;
 
   /** The offset of a node in the topic, and the hash of its bytes. */
   public record Link(long offset, long hash) {}
@@ -78,12 +78,8 @@ public record MarkerNode(
 
   byte[] encodeNode() {
     ByteWriter output = new ByteWriter();
-    if (progress.isJournalReplaced() || progress.baseline() != null) {
-      output.writeByte(EXTENDED_FORMAT_VERSION).writeByte(progress.isJournalReplaced() ? 1 : 0);
-      encodeLink(progress.baseline(), output);
-    } else {
-      output.writeByte(FORMAT_VERSION);
-    }
+    output.writeByte(FORMAT_VERSION).writeByte(progress.isJournalReplaced() ? 1 : 0);
+    encodeLink(progress.baseline(), output);
     encodeLink(parent, output);
     output
         .writeLong(progress.generation())
@@ -108,8 +104,8 @@ public record MarkerNode(
   public static MarkerNode decodeNode(byte[] bytes) throws CorruptDataException {
     ByteReader input = new ByteReader(bytes, 0, bytes.length);
     int formatVersion = input.readByte();
-    boolean isExtended = formatVersion == EXTENDED_FORMAT_VERSION;
-    if (formatVersion != FORMAT_VERSION && !isExtended) {
+    boolean isExtended = formatVersion == FORMAT_VERSION;
+    if (formatVersion != FIRST_FORMAT_VERSION && !isExtended) {
       throw new CorruptDataException("a later release has written the marker topic");
     }
     boolean isJournalReplaced = isExtended && input.readByte() != 0;
@@ -122,7 +118,7 @@ public record MarkerNode(
             input.readLong(),
             input.readLong(),
             new Listing(input.readLong(), input.readLong(), input.readLong()),
-            input.readByte() == 0 ? null : decodeVersion(input),
+            isExtended && input.readByte() != 0 ? decodeVersion(input) : null,
             isJournalReplaced,
             baseline);
     DependencyToken dependencies = DependencyToken.decodeBytes(input.readBytes(input.readVarInt()));
