@@ -30,7 +30,7 @@ The encoding now marks them by a repeated entry, which readers of 8636c883 accep
 
 **Tests.** `CarriedDependenciesTest` has a seeded closure over random subsets of backed-up logs. `TrackedClientsTest`, `TrackingDataSourceTest` and the Python tests cover the wrappers.
 
-**Cost.** Each dependency is stored once for each destination instead of once. An exported token can be about 4 KB longer. A consumer decodes the tokens of recent records.
+**Cost.** Each dependency is stored once for each destination instead of once. An exported token can be about 5 KB longer. A consumer decodes the tokens of recent records.
 A transaction with offsets takes one more record and flush. For 60 s, a position that the service has lost can flag one write to each destination.
 
 **What remains.** A dependency beyond the limits in docs/reference/dependency-token.md is still dropped. So is one that reaches a reader through a database or bucket that is not backed up, or through an unlisted

@@ -5,8 +5,6 @@ from dataclasses import dataclass
 
 from crosscut.tokens import Dependency, Position
 
-_MAX_REMEMBERED_BYTES = 16 << 10
-
 DependencyKey = tuple[int, int | str]
 
 
@@ -36,7 +34,8 @@ class CarriedDependencies:
     tokens would renew each other's copy for ever, also one of a lost write.
     """
 
-    def __init__(self, max_exported_bytes: int) -> None:
+    def __init__(self, max_remembered_bytes: int, max_exported_bytes: int) -> None:
+        self._max_remembered_bytes = max_remembered_bytes
         self._max_exported_bytes = max_exported_bytes
         # Both are in the order of the sequence numbers.
         self._entries: dict[DependencyKey, _Entry] = {}
@@ -57,7 +56,7 @@ class CarriedDependencies:
         entry = _Entry(dependency, sequence, destination_id, now_s)
         self._entries[key] = self._live_entries[key] = entry
         self._remembered_bytes += count_bytes(dependency)
-        while self._remembered_bytes > _MAX_REMEMBERED_BYTES:
+        while self._remembered_bytes > self._max_remembered_bytes:
             self._forget_entry(next(iter(self._entries)))
 
     def expire_dependency(self, dependency: Dependency) -> None:

@@ -22,6 +22,9 @@ No cut reads the token of a write that is not backed up. A cut can lack a depend
 source proposed before that dependency existed, so this must exceed the duration of a closure.
 """
 
+_MAX_CARRIED_BYTES = 16 << 10
+# Each write has these until one is acknowledged, and one poll can bring hundreds.
+_MAX_INHERITED_ITEM_BYTES = 1 << 10
 # Together these leave room in the 8 KiB that many servers allow for HTTP headers.
 _MAX_EXPORTED_POSITION_BYTES = 4 << 10
 _MAX_EXPORTED_ITEM_BYTES = 1 << 10
@@ -72,8 +75,13 @@ class DependencyContext:
         self._provisional_omissions: dict[object, int] = {}
         self._provisional_omission_count = 0
         # Separate, so that many items evict no position.
-        self._carried_positions = CarriedDependencies(_MAX_EXPORTED_POSITION_BYTES)
-        self._carried_items = CarriedDependencies(_MAX_EXPORTED_ITEM_BYTES)
+        self._carried_positions = CarriedDependencies(
+            _MAX_CARRIED_BYTES, _MAX_EXPORTED_POSITION_BYTES
+        )
+        self._carried_items = CarriedDependencies(_MAX_CARRIED_BYTES, _MAX_EXPORTED_ITEM_BYTES)
+        self._inherited_items = CarriedDependencies(
+            _MAX_INHERITED_ITEM_BYTES, _MAX_EXPORTED_ITEM_BYTES
+        )
         self._carried_sequence = 0
         # The sequence number through which each destination has the carried dependencies.
         self._stored_sequences: dict[int, int] = {}
@@ -142,12 +150,18 @@ class DependencyContext:
         self, token: DependencyToken, destination: WriteDestination
     ) -> None:
         """Add what a recent write to ``destination`` has stored. Also add that write's position."""
+        self._add_carried(token, destination, self._inherited_items)
+
+    def _add_carried(
+        self, token: DependencyToken, destination: WriteDestination, items: CarriedDependencies
+    ) -> None:
         with self._lock:
             now_s = time.monotonic()
             for dependency in token.dependencies:
                 if not destination.is_own(dependency):
                     self._carried_sequence += 1
-                    self._select_carried(dependency).add_dependency(
+                    carried = self._carried_positions if isinstance(dependency, Position) else items
+                    carried.add_dependency(
                         dependency, self._carried_sequence, destination.id, now_s
                     )
 
@@ -227,14 +241,11 @@ class DependencyContext:
         )
 
     def _list_carried(self, expired_sequence: int = 0) -> list[CarriedDependencies]:
-        """Return both sets, without their old dependencies."""
-        sets = [self._carried_positions, self._carried_items]
+        """Return all sets, without their old dependencies."""
+        sets = [self._carried_positions, self._carried_items, self._inherited_items]
         for carried in sets:
             carried.expire_oldest(expired_sequence, time.monotonic() - CARRIED_RETENTION_S)
         return sets
-
-    def _select_carried(self, dependency: Dependency) -> CarriedDependencies:
-        return self._carried_positions if isinstance(dependency, Position) else self._carried_items
 
     def _retain_carried(self, write: PendingWrite, destination: WriteDestination) -> None:
         # Removing it first makes the dictionary's order that of the last use.
@@ -242,11 +253,13 @@ class DependencyContext:
         self._stored_sequences[destination.id] = max(previous, write.carried_sequence)
         if len(self._stored_sequences) > _MAX_DESTINATION_COUNT:
             del self._stored_sequences[next(iter(self._stored_sequences))]
-        self.add_carried_dependencies(write.uncarried_token, destination)
+        self._add_carried(write.uncarried_token, destination, self._carried_items)
+        sets = self._list_carried()
         for dependency in write.token.dependencies:
             # It matters only if the destination is backed up, and then the position covers it.
             if destination.is_own(dependency):
-                self._select_carried(dependency).expire_dependency(dependency)
+                for carried in sets:
+                    carried.expire_dependency(dependency)
 
     def _replace_carried(self, write: PendingWrite, position: Position) -> None:
         with self._lock:

@@ -285,9 +285,10 @@ class TrackedConsumer(Consumer):
         """
         if message.timestamp()[1] < (time.time() - CARRIED_RETENTION_S) * 1000:
             return
-        if isinstance(encoded := dict(message.headers() or []).get(TOKEN_HEADER), bytes):
-            # The backup counts that record, or else the reader's next write, as untracked.
-            with suppress(InvalidTokenError):
+        # The driver cannot decode a header name that is not UTF-8. Without its token, the backup
+        # counts the record, or else the reader's next write, as untracked.
+        with suppress(InvalidTokenError, UnicodeDecodeError, SystemError):
+            if isinstance(encoded := dict(message.headers() or []).get(TOKEN_HEADER), bytes):
                 context.add_carried_dependencies(
                     DependencyToken.decode_bytes(encoded), self._positions.create_destination(topic)
                 )

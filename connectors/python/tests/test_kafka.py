@@ -2,6 +2,7 @@
 
 import unittest
 from contextlib import closing
+from unittest import mock
 
 from confluent_kafka import TopicPartition
 
@@ -56,6 +57,22 @@ class KafkaTest(unittest.TestCase):
         assert isinstance(header, bytes)
         self.assertIn(row, DependencyToken.decode_bytes(header).dependencies)
         self.assertIn(row, reader.get_token().carried_dependencies)
+
+    def test_header_name_that_is_not_utf8_raises_no_error(self) -> None:
+        """This client cannot send such a name, so the test injects its error."""
+        self.enterContext(DependencyContext().make_current())
+        producer = TrackedProducer({"test.mock.num.brokers": 1, "log_level": 0})
+        producer.produce("payments", b"value", partition=0)
+        producer.flush()
+        with open_consumer(producer) as consumer:
+            consumer.assign([TopicPartition("payments", 0, 0)])
+            message = mock.Mock(wraps=consumer.poll(60))
+            for error in (UnicodeDecodeError("utf-8", b"\xe9", 0, 1, "invalid"), SystemError()):
+                message.headers.side_effect = error
+
+                token = consumer.create_context(message).get_token()
+
+                self.assertEqual(len(token.dependencies), 1)
 
     def test_commits_of_other_members_have_their_own_history(self) -> None:
         # The process's context would give this broker's positions to the tests on real servers.

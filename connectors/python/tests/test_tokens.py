@@ -79,6 +79,17 @@ class TokenTest(unittest.TestCase):
         self.assertEqual(wait_token.dependencies, (Position(3, 0, 2),))
         self.assertIn(entry, write_record(importer, Position(4, 0, 1)))
 
+    def test_items_of_many_consumed_records_keep_a_write_small(self) -> None:
+        context = DependencyContext()
+        for index in range(500):
+            token = DependencyToken((Item(9, f"receipt-{index}"),))
+            context.add_carried_dependencies(token, WriteDestination(2, lambda _: False))
+
+        stored = write_record(context, Position(3, 0, 1))
+
+        self.assertIn(Item(9, "receipt-499"), stored)
+        self.assertLess(len(DependencyToken(stored).encode_bytes()), 1100)
+
     def test_expired_dependency_is_not_renewed_by_an_import(self) -> None:
         context = DependencyContext()
         context.add_dependency(Position(1, 0, 100))

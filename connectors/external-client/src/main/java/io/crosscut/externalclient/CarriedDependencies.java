@@ -18,8 +18,7 @@ final class CarriedDependencies {
   private record Entry(
       ExternalDependency dependency, long sequence, long destinationId, long carriedAtNanos) {}
 
-  private static final int MAX_REMEMBERED_BYTES = 16 << 10;
-
+  private final int maxRememberedBytes;
   private final int maxExportedBytes;
 
   /** In the order of their sequence numbers. */
@@ -28,7 +27,8 @@ final class CarriedDependencies {
   private final NavigableMap<Long, Entry> liveEntriesBySequence = new TreeMap<>();
   private long rememberedBytes;
 
-  CarriedDependencies(int maxExportedBytes) {
+  CarriedDependencies(int maxRememberedBytes, int maxExportedBytes) {
+    this.maxRememberedBytes = maxRememberedBytes;
     this.maxExportedBytes = maxExportedBytes;
   }
 
@@ -50,7 +50,7 @@ final class CarriedDependencies {
     entriesByKey.put(key, entry);
     liveEntriesBySequence.put(sequence, entry);
     rememberedBytes += DependencyAccumulator.computeMaxBytes(dependency);
-    while (rememberedBytes > MAX_REMEMBERED_BYTES) {
+    while (rememberedBytes > maxRememberedBytes) {
       forgetEntry(entriesByKey.values().iterator().next());
     }
   }

@@ -39,6 +39,11 @@ public final class DependencyContext {
    */
   public static final Duration CARRIED_RETENTION = Duration.ofSeconds(60);
 
+  private static final int MAX_CARRIED_BYTES = 16 << 10;
+
+  /** Each write has these until one is acknowledged, and one poll can bring hundreds. */
+  private static final int MAX_INHERITED_ITEM_BYTES = 1 << 10;
+
   /** Together these leave room in the 8 KiB that many servers allow for HTTP headers. */
   private static final int MAX_EXPORTED_POSITION_BYTES = 4 << 10;
 
@@ -58,9 +63,14 @@ public final class DependencyContext {
 
   /** Separate, so that many items evict no position. */
   private final CarriedDependencies carriedPositions =
-      new CarriedDependencies(MAX_EXPORTED_POSITION_BYTES);
+      new CarriedDependencies(MAX_CARRIED_BYTES, MAX_EXPORTED_POSITION_BYTES);
 
-  private final CarriedDependencies carriedItems = new CarriedDependencies(MAX_EXPORTED_ITEM_BYTES);
+  private final CarriedDependencies carriedItems =
+      new CarriedDependencies(MAX_CARRIED_BYTES, MAX_EXPORTED_ITEM_BYTES);
+
+  /** Those that the writes of other contexts have carried. */
+  private final CarriedDependencies inheritedItems =
+      new CarriedDependencies(MAX_INHERITED_ITEM_BYTES, MAX_EXPORTED_ITEM_BYTES);
 
   /** The sequence number through which each destination has the carried dependencies. */
   private final Map<Long, Long> storedSequencesByDestinationId = new LinkedHashMap<>();
@@ -142,11 +152,12 @@ public final class DependencyContext {
           listCarried().forEach(carried -> carried.expireThroughSequence(carriedSequenceAtStart));
         } else {
           recordStoredSequence(destination.id(), carriedSequenceAtStart);
-          addCarriedDependencies(uncarriedToken, destination);
+          addCarried(uncarriedToken, destination, carriedItems);
+          List<CarriedDependencies> sets = listCarried();
           // These matter only if the destination is backed up, and then the position covers them.
           token.dependencies().stream()
               .filter(destination.ownDependencies())
-              .forEach(dependency -> selectCarried(dependency).expireDependency(dependency));
+              .forEach(dependency -> sets.forEach(carried -> carried.expireDependency(dependency)));
         }
         carriedOmissionCount = Math.max(carriedOmissionCount, omissionCountAtStart);
         provisionalOmissions.values().removeIf(number -> number <= provisionalCountAtStart);
@@ -238,10 +249,15 @@ public final class DependencyContext {
    */
   public synchronized void addCarriedDependencies(
       DependencyToken token, WriteDestination destination) {
+    addCarried(token, destination, inheritedItems);
+  }
+
+  private void addCarried(
+      DependencyToken token, WriteDestination destination, CarriedDependencies items) {
     long nowNanos = monotonicClock.getAsLong();
     for (ExternalDependency dependency : token.dependencies()) {
       if (!destination.ownDependencies().test(dependency)) {
-        selectCarried(dependency)
+        (dependency instanceof PositionDependency ? carriedPositions : items)
             .addDependency(dependency, ++carriedSequence, destination.id(), nowNanos);
       }
     }
@@ -329,16 +345,12 @@ public final class DependencyContext {
     return cachedToken;
   }
 
-  /** Returns both sets, after it has expired their old dependencies. */
+  /** Returns all sets, after it has expired their old dependencies. */
   private List<CarriedDependencies> listCarried() {
-    List<CarriedDependencies> sets = List.of(carriedPositions, carriedItems);
+    List<CarriedDependencies> sets = List.of(carriedPositions, carriedItems, inheritedItems);
     long expiryNanos = monotonicClock.getAsLong() - CARRIED_RETENTION.toNanos();
     sets.forEach(carried -> carried.expireCarriedBefore(expiryNanos));
     return sets;
-  }
-
-  private CarriedDependencies selectCarried(ExternalDependency dependency) {
-    return dependency instanceof PositionDependency ? carriedPositions : carriedItems;
   }
 
   private void recordStoredSequence(long destinationId, long sequence) {

@@ -114,6 +114,21 @@ class CarriedDependenciesTest {
     assertThat(writeRecord(context, SETTLEMENTS)).contains(ENTRY).hasSizeLessThan(1000);
   }
 
+  /** Every record of a batch that a consumer forwards has them, until one is acknowledged. */
+  @Test
+  void itemsOfManyConsumedRecordsKeepAWriteSmall() {
+    for (int index = 0; index < 500; index++) {
+      context.addCarriedDependencies(
+          DependencyToken.createToken(List.of(new ItemDependency(9, "receipt-" + index))),
+          createDestination(AUDIT));
+    }
+
+    DependencyToken token = context.startWrite(createDestination(SETTLEMENTS)).getToken();
+
+    assertThat(token.dependencies()).contains(new ItemDependency(9, "receipt-499"));
+    assertThat(token.encodeBytes()).hasSizeLessThan(1100);
+  }
+
   /** Follows only the tokens of backed-up logs, as a closure does. */
   @Test
   void tokensOfBackedUpLogsLeadToEveryEarlierWrite() {
