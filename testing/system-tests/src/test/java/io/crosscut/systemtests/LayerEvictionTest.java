@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.admin.CatalogClient;
 import io.crosscut.admin.DeltaClient;
+import io.crosscut.admin.decision.DecisionClient;
+import io.crosscut.admin.decision.Lease;
 import io.crosscut.admin.process.ClusterReadiness;
 import io.crosscut.admin.process.LocalNode;
 import io.crosscut.bench.local.ClusterPlan;
@@ -176,17 +178,21 @@ final class LayerEvictionTest extends ClusterTestBase {
     ConfigFiles.write(new SystemDisk(), configFile, config);
     Path outputDirectory = directory.resolve("unused");
 
-    for (List<String> command : List.of(List.of("restore", "--cut=latest"), List.of("promote"))) {
-      List<Object> arguments =
-          Stream.<Object>concat(
-                  command.stream(), Stream.of("--dry-run", "--output", outputDirectory))
-              .toList();
-      Result refusal =
-          CrosscutProcess.runInProcess(
-              Stream.concat(arguments.stream(), Stream.of("--config", configFile)));
-      assertThat(refusal.exitCode()).isEqualTo(2);
-      assertThat(refusal.errorOutput()).contains("absent.key is not a readable file");
-      runCommand(arguments.toArray()).requireSuccess();
+    // A dry run takes no lease, so this one stops the floor.
+    try (DecisionClient decisions = new DecisionClient(cluster.getConfig());
+        Lease _ = decisions.acquireLease(catalog.getStatus().savedEpoch(), "test")) {
+      for (List<String> command : List.of(List.of("restore", "--cut=latest"), List.of("promote"))) {
+        List<Object> arguments =
+            Stream.<Object>concat(
+                    command.stream(), Stream.of("--dry-run", "--output", outputDirectory))
+                .toList();
+        Result refusal =
+            CrosscutProcess.runInProcess(
+                Stream.concat(arguments.stream(), Stream.of("--config", configFile)));
+        assertThat(refusal.exitCode()).isEqualTo(2);
+        assertThat(refusal.errorOutput()).contains("absent.key is not a readable file");
+        runCommand(arguments.toArray()).requireSuccess();
+      }
     }
     HostConfig host =
         new HostConfig(
