@@ -5,7 +5,7 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 [baseline.md](baseline.md) has the figures that later versions are measured against.
 
 [open-work.md](open-work.md) lists the leads and missed targets. Each `kbNNN-*.md` records one bug or a few related ones, and
-[cost-of-fixes.md](cost-of-fixes.md) what the fixes cost together.
+[cost-of-fixes.md](cost-of-fixes.md) what the fixes cost together. [bug-states.md](bug-states.md) has the state of each bug from KB1001 on.
 
 | Area | Entries |
 |---|---|

@@ -1,0 +1,183 @@
+# States of the bugs from KB1001 on
+
+The state of each id at f41519da. KB1001 to KB1955 were listed for 8636c883, and the ids from KB2101 on were found later.
+A model compiled this from the code, the fixes' journal files and the reports of their authors and testers. The
+[known issues](../docs/known-issues.md) describe what still affects users.
+
+| Evidence | Meaning |
+|---|---|
+| run | The finder's script ran on real processes, on the fixed code or, for an open bug, on recent code. Most such fixes also have a test |
+| test | A repository test covers it. No run of a script is recorded, or the script passed before the fix too |
+| reading | Only the code or the records were read |
+
+Runs and test results are those that the authors and testers reported, except the runs of KB1156, KB1157, KB1158, KB1509,
+KB2301, KB2302, KB2303 and KB2304, which were made once each on f41519da for this list. For a partly fixed bug, the evidence
+concerns the fix; its remainder is from reading.
+
+## Fixed
+
+| Ids | Evidence | Fix |
+|---|---|---|
+| KB1002 | test | 0fdc8bd0: a cut waits until a producer of version 1 is not committing. `KafkaFailoverTest.transactionsOfVersion1AreWholeOrDelayTheCut` |
+| KB1003 | test | 0fdc8bd0: the first marker follows the snapshot's last page. `S3SourceTest.firstMarkerFollowsTheSnapshotAndHasTheIntentsOfItsUploads`; not on AWS |
+| KB1012, KB1055 | test | [kb1012-untracked-cut-after-move](kb1012-untracked-cut-after-move.md) |
+| KB1013 | test | 0fdc8bd0: a position names its server's run ([postgres-lost-commits](postgres-lost-commits.md)). `HistoryLossTest.asynchronousCommitThatACrashLostIsMissing` |
+| KB1015 | test | 0fdc8bd0: each marker checks the cut's newest version. [kb1402-s3-seeding-accepts-loss](kb1402-s3-seeding-accepts-loss.md) |
+| KB1016 | test | 0fdc8bd0: status names the source that the closure awaits. `StatusBuilderTest.namesOnlyTheExternalSourceThatTheClosureWaitsFor` |
+| KB1032 | test | 0fdc8bd0: [takeover](takeover.md). `ExternalSimulationTest.losesAtMost500MsWithTheHostOfAWriter` |
+| KB1037 | reading | 0fdc8bd0: the version is 3.0.0 |
+| KB1103 | test | [kb1103-gap-read-restarted](kb1103-gap-read-restarted.md). The test covers one class, and the script's pass depends on the machine's speed |
+| KB1154 | test | [kb1154-failed-open-kept-the-lock](kb1154-failed-open-kept-the-lock.md) |
+| KB1201 | run | [kb1201-cloned-shards](kb1201-cloned-shards.md); needs the present wrappers |
+| KB1202, KB1205, KB1211, KB2302, KB2304 | run | [kb1205-postgres-runs-and-seedings](kb1205-postgres-runs-and-seedings.md). The last id is fixed by the waiver of 155b0a38: its position flags cuts until one `acknowledge` |
+| KB1204, KB1208, KB1708 | run | [kb1204-postgres-settings](kb1204-postgres-settings.md) |
+| KB1206, KB1502 | run | [kb1502-damaged-postgres-copy](kb1502-damaged-postgres-copy.md) |
+| KB1207, KB1505, KB1508 | run | [kb1207-seeding-backoff](kb1207-seeding-backoff.md), [kb1508-postgres-production-load](kb1508-postgres-production-load.md) |
+| KB1209, KB1214, KB2201, KB2208, KB2209 | test | [kb1213-jdbc-equivalence](kb1213-jdbc-equivalence.md) |
+| KB1210, KB1506 | run | 0fdc8bd0: the agent's journal is only a cache. [kb1506-lost-agent-directory](kb1506-lost-agent-directory.md); one script needed an edit of its set-up |
+| KB1301 | run | [kb1301-kafka-restored-settings](kb1301-kafka-restored-settings.md) |
+| KB1304, KB1602 | run | 0fdc8bd0: `TransferReader` no longer verifies an external marker again. No repository test |
+| KB1306, KB1308, KB1851, KB2210 | test | [kb1306-kafka-wrapper-gaps](kb1306-kafka-wrapper-gaps.md) |
+| KB1309 | run | [kb1309-occupied-kafka-destination](kb1309-occupied-kafka-destination.md) |
+| KB1310 | run | [kb1310-unreplicated-offsets-topic](kb1310-unreplicated-offsets-topic.md). `doctor` warns; cuts still need that topic |
+| KB1312, KB1601 | run | [kb1601-kafka-marker-limits](kb1601-kafka-marker-limits.md) |
+| KB1401, KB1410 | run | [kb1401-s3-false-losses](kb1401-s3-false-losses.md) |
+| KB1405 | run | [kb1405-unversioned-overwrites](kb1405-unversioned-overwrites.md). Excluded prefixes are refused |
+| KB1406, KB1409 | run | [kb1409-s3-replies-without-a-version](kb1409-s3-replies-without-a-version.md); needs the present wrappers |
+| KB1407, KB1507 | run | [kb1407-stalled-closures](kb1407-stalled-closures.md) |
+| KB1408 | run | [kb1408-s3-throttling](kb1408-s3-throttling.md) |
+| KB1501 | run | [kb1501-refused-topology-committed](kb1501-refused-topology-committed.md) |
+| KB1503, KB2202 | test | [kb2202-postgres-drill-and-doctor](kb2202-postgres-drill-and-doctor.md) |
+| KB1504 | run | [kb2202-postgres-drill-and-doctor](kb2202-postgres-drill-and-doctor.md) |
+| KB1509 | run | 0fdc8bd0: `identity` has a newer format version, which 2.0.0 refuses. `scripts/check-upgrade` checks it |
+| KB1510 | run | [kb1510-marker-time](kb1510-marker-time.md) |
+| KB1603 | test | [kb1603-seeding-large-records](kb1603-seeding-large-records.md). The script also passed without the fix |
+| KB1604 | run | [kb1604-marker-backlog-heap](kb1604-marker-backlog-heap.md) |
+| KB1606 | run | [kb1606-kafka-backlog-fetches](kb1606-kafka-backlog-fetches.md). A backlog is still fetched 2.8 times |
+| KB1701, KB1704 | run | [kb1701-s3-unrestorable-cuts](kb1701-s3-unrestorable-cuts.md) |
+| KB1702, KB1705 | test | [kb1702-unusual-kafka-content](kb1702-unusual-kafka-content.md) |
+| KB1703 | run | [kb1702-unusual-kafka-content](kb1702-unusual-kafka-content.md) |
+| KB1709 | test | [kb1204-postgres-settings](kb1204-postgres-settings.md) |
+| KB1801 | test | [kb1301-kafka-restored-settings](kb1301-kafka-restored-settings.md) |
+| KB1803 | test | [kb1309-occupied-kafka-destination](kb1309-occupied-kafka-destination.md) |
+| KB1805, KB1807 | test | [kb1805-kafka-fetch-answers](kb1805-kafka-fetch-answers.md); no tiered storage was run |
+| KB1808 | reading | [kb1508-postgres-production-load](kb1508-postgres-production-load.md); `SlotKeeper.ADVANCE_QUERY`. No test, and no run on PostgreSQL 18 |
+| KB1852 | test | [kb1852-own-lock-released](kb1852-own-lock-released.md) |
+| KB1856 | test | [kb1856-unwritten-witness](kb1856-unwritten-witness.md) |
+| KB1952, KB1954 | test | 0fdc8bd0; the tests that force them are in [kb1302-deposed-kafka-leader](kb1302-deposed-kafka-leader.md) |
+| KB1953 | test | [kb1953-listing-during-deletion](kb1953-listing-during-deletion.md) |
+| KB1955 | reading | 0fdc8bd0: `WriteList` lists prepared rows, which no test forces |
+| KB2104 | run | [kb2104-damaged-host-copy](kb2104-damaged-host-copy.md) |
+| KB2105 | run | [kb2105-dependents-across-logs](kb2105-dependents-across-logs.md) |
+| KB2106 | run | [kb2106-resend-after-a-rebuild](kb2106-resend-after-a-rebuild.md) |
+| KB2151, KB2153, KB2157 | test | [kb2151-object-locks](kb2151-object-locks.md) |
+| KB2152 | test | [kb2152-full-archive](kb2152-full-archive.md) |
+| KB2154 | test | [kb2154-break-hold-terms](kb2154-break-hold-terms.md) |
+| KB2155 | test | [kb2155-damaged-segment-base](kb2155-damaged-segment-base.md) |
+| KB2156 | test | [kb2156-dry-run-evicted-layers](kb2156-dry-run-evicted-layers.md) |
+| KB2203, KB2206 | test | [kb2203-postgres-commit-beyond-the-end](kb2203-postgres-commit-beyond-the-end.md) |
+| KB2204 | test | [kb2204-imported-token-time](kb2204-imported-token-time.md) |
+| KB2205, KB2207 | test | [kb1508-postgres-production-load](kb1508-postgres-production-load.md). The takeover waits for the 5 s sender timeout |
+| KB2301 | run | [kb2301-held-cursor](kb2301-held-cursor.md) |
+| KB2331 | test | [kb2331-kafka-marker-version](kb2331-kafka-marker-version.md), [kb2331-s3-released-markers](kb2331-s3-released-markers.md); Kafka's upgrade was also run |
+| KB2332 | test | [kb2332-consumed-tokens](kb2332-consumed-tokens.md) |
+
+## Partly fixed
+
+| Ids | Evidence | Fix | What remains |
+|---|---|---|---|
+| KB1004 | test | 0fdc8bd0: status has the second age (`ApplicationTest`) | An unwrapped object still waits for a listing |
+| KB1005 | test | [kb1213-jdbc-equivalence](kb1213-jdbc-equivalence.md) | Concurrent DDL, strings with `BEGIN` and `COMMIT`, procedures that commit, large S3 listings and tokens over 64 KiB are untracked |
+| KB1014 | test | 0fdc8bd0: `FailoverTest.commitThatOnlyAnotherQuorumMemberHadIsMissing` | An unlisted replica that the agent never saw connected |
+| KB1023 | test | [kb1306-kafka-wrapper-gaps](kb1306-kafka-wrapper-gaps.md) | A transactional producer needs `crosscut-commit-tokens` |
+| KB1025 | test | 0fdc8bd0: [new base backups](postgres-expiry.md), `PostgresExpiryTest` | A compacted Kafka topic grows until a reseed |
+| KB1031 | test | 0fdc8bd0: the others ship after 30 s (`ExternalSimulationTest.seedsNoOtherSourceWhileOneIsAbsent`) | No cut is saved meanwhile |
+| KB1035 | reading | 0fdc8bd0: [a lost Raft log](closure-rounds.md) causes no reseed | Over 8 MiB of unshipped markers can |
+| KB1041 | reading | 0fdc8bd0: roles, and an encrypted archive | The standbys' data is neither encrypted nor authenticated |
+| KB1047 | reading | 0fdc8bd0: [measured](real-services-latency.md) at up to 5% of the peak | The loss window misses its target |
+| KB1049 | reading | 0fdc8bd0: `DriverSession` prepares the wrapper's statements | The latency was not measured again |
+| KB1053 | reading | 0fdc8bd0: `demo` and `bench` run real servers. [Independent tests](promises-external.md) | AWS, PgBouncer, PostgreSQL 16 and 17, older brokers, `ArchitectureTest` |
+| KB1060 | reading | 0fdc8bd0: 13,200 seeds, [a promise check](final-check.md) and new figures | No 100,000 seeds, and no range since these fixes |
+| KB1101, KB1102, KB1155 | run | [kb1101-waiver-of-all-runs](kb1101-waiver-of-all-runs.md) | A run that no witness saw, or before the last 64, opens a new break |
+| KB1151 | test | [kb1151-cancelled-download](kb1151-cancelled-download.md) | A write that has passed its check can finish |
+| KB1152, KB1153 | test | [kb1152-promotion-dropped-by-recover](kb1152-promotion-dropped-by-recover.md) | An excluded standby that reaches no peer serves frames; two recoveries can have equal counts; the dropped services can connect |
+| KB1203 | test | [kb1203-deposed-postgres-primary](kb1203-deposed-postgres-primary.md) | The promotion of a replica that the agent cannot reach |
+| KB1212, KB1213 | test | [kb1213-jdbc-equivalence](kb1213-jdbc-equivalence.md) | Python does not split a script, which can take the snapshot early or commit without a token |
+| KB1215 | run | [kb1215-settings-after-start](kb1215-settings-after-start.md) | S3's lifecycle rules and journal settings are inspected only at the start |
+| KB1302, KB1403 | run | [kb1302-deposed-kafka-leader](kb1302-deposed-kafka-leader.md), [kb1403-deposed-journal-leader](kb1403-deposed-journal-leader.md) | The agent reaches only the deposed leader, which was the only in-sync replica |
+| KB1303, KB1404 | test | [kb1303-carried-dependencies](kb1303-carried-dependencies.md) | Dependencies beyond 60 s or the size limits, or read from a store that is not backed up, only count as untracked |
+| KB1305 | test | [kb1305-observed-commits](kb1305-observed-commits.md) | After three restarts of a closure, the write only counts as untracked |
+| KB1307 | run | [kb1307-dependency-on-new-stream](kb1307-dependency-on-new-stream.md) | The same if the broker's metadata still lacks the partition |
+| KB1311 | run | [kb1311-short-tombstone-retention](kb1311-short-tombstone-retention.md) | A slow seeding restarts if the cleaner removes records that it has read |
+| KB1402 | test | [kb1402-s3-seeding-accepts-loss](kb1402-s3-seeding-accepts-loss.md) | Only the newest and recent versions are compared if the last cut is over a day old, and only the newest if its marker node is gone |
+| KB1707 | run | [kb1508-postgres-production-load](kb1508-postgres-production-load.md) | The shutdown waits 5 s instead of 60 |
+| KB1804 | test | [kb1804-s3-aws-defaults](kb1804-s3-aws-defaults.md) | XXHASH checksums are unverified; not run on AWS |
+| KB1806 | test | [kb1804-s3-aws-defaults](kb1804-s3-aws-defaults.md) | A delete marker that expires before any cut has it is a missing dependency |
+| KB1853 | test | [kb1407-stalled-closures](kb1407-stalled-closures.md) | Above 4 MiB of markers, no cut is closed |
+| KB1854 | test | [kb1407-stalled-closures](kb1407-stalled-closures.md) | S3's `MarkerBuilder.includeJournal` takes a whole backlog in one call |
+| KB1855 | test | [kb1855-unchecked-connector-exception](kb1855-unchecked-connector-exception.md) | `comparePositions`, `getMarker`, `releaseWriterState` and `StagedUploads` |
+| KB1857 | test | [kb1857-evicted-alert-proofs](kb1857-evicted-alert-proofs.md) | A break waives only 64 runs |
+| KB1951 | reading | 5ddf1dcc, 8aa473de, 4a1bc6f8 and 6075d066 remove test races | No complete CI run had passed when this was written |
+| KB2101, KB2102, KB2103 | run | [kb2101-rebuild-of-one-source](kb2101-rebuild-of-one-source.md) | In that order: a stale directory can be started by hand; a reseed of the other database hides its commit; a diverged source's former agent blocks the new one |
+| KB2303 | run | [kb1205-postgres-runs-and-seedings](kb1205-postgres-runs-and-seedings.md) | After a further clean restart, the dependency only counts as untracked |
+
+## Open
+
+| Ids | Evidence | Bug |
+|---|---|---|
+| KB1001, KB1054 | test | MinIO lists no `a/b` while `a` exists. `VersionListingTest` has the expected failure (KB363), and still asserts the false divergence |
+| KB1006 | reading | An untracked S3 version that has its key's metadata token or races with an intent is not counted (`MarkerDraft`) |
+| KB1011 | reading | A new PostgreSQL agent can overcount untracked commits (`TokenScanner`). The atomic autocommit batch is documented |
+| KB1017 | reading | While Kafka is down, S3 deletes, copies and multipart completions are untracked |
+| KB1018 | reading | A missing dependency that is reported during `acknowledge` voids it ([flags-from-content](flags-from-content.md)) |
+| KB1027 | reading | One unreadable S3 object stops all cuts |
+| KB1034 | reading | Snappy extracts its library into the temporary directory; the failure is inferred |
+| KB1036, KB1050, KB1051, KB1052 | reading | Missed figures; [open-work](open-work.md#speed) has the present ones |
+| KB1043 | reading | Restored ACLs and locks are documented as absent, but the security guide covers no external connector |
+| KB1056, KB1057, KB1058, KB1059 | reading | Weak checks that [open-work](open-work.md#checks-that-are-weaker-than-they-should-be) still lists, at least in part |
+| KB1061 | reading | Three journal files still call passing tests expected failures |
+| KB1156 | run | Errors in a `[[standin]]` table name no line |
+| KB1157 | run | A truncated stand-in object gives `DOWNLOAD_LOST` |
+| KB1158 | run | A transfer above 128 MiB commits |
+| KB1605 | reading | A batch deletion in a flat MinIO bucket stalls the cuts; `KeyResolver` still lists each key |
+| KB1802 | test | A restore resets unlogged sequences. `RestoreTest` has the expected failure, and `doctor` names them |
+| KB1901, KB1902, KB1903 | reading | False outages, a decreasing age and green failed nodes. `AgeHistory` and the dashboard's files are unchanged |
+| KB2361 | run | After three recoveries that omit different standbys, both intact standbys exclude themselves, and status advises erasing them. A regression of 01a9a8d9 |
+| KB2362 | run | A rebuild splits a transfer if the other database's service is down while its agent runs |
+
+## Missing feature
+
+| Ids | Evidence | Feature |
+|---|---|---|
+| KB1026 | reading | Kafka and S3 have no warm copy or `promote`, and no external source shares a cluster with stand-ins. 0fdc8bd0 added `wait` and `drill` |
+
+## Documented design limit
+
+| Ids | Evidence | Page |
+|---|---|---|
+| KB1007, KB1008, KB1009, KB1010, KB1021, KB1024, KB1028, KB1029, KB1030, KB1033, KB1048 | reading | [PostgreSQL](../docs/reference/postgres.md), [Kafka](../docs/reference/kafka.md), [S3](../docs/reference/s3.md) |
+| KB1019 | reading | [Damage](../docs/guides/damage.md) |
+| KB1020, KB1039 | reading | [Changelog](../CHANGELOG.md) |
+| KB1022, KB1044 | reading | [Client](../docs/guides/client.md) |
+| KB1038 | reading | [Guarantees](../docs/design/guarantees.md#what-happens-when-something-fails) |
+| KB1040 | reading | [Dependency tokens](../docs/reference/dependency-token.md) |
+| KB1042, KB1045, KB1046 | reading | [Security](../docs/guides/security.md) |
+| KB1706 | reading | `pg_ctl` still returns early; [the procedure](../docs/reference/postgres.md#restore) waits for the recovery |
+
+## Not examined
+
+| Ids | Evidence | Note |
+|---|---|---|
+| KB1062, KB1063, KB1064, KB1065, KB1066, KB1067, KB1068, KB1069, KB1070 | reading | Leads without a reproduction, which [open-work](open-work.md) still lists |
+
+## Counts
+
+| State | Ids | By run | By test | By reading |
+|---|---|---|---|---|
+| Fixed | 95 | 44 | 48 | 3 |
+| Partly fixed | 42 | 13 | 22 | 7 |
+| Open | 28 | 5 | 3 | 20 |
+| Missing feature | 1 | 0 | 0 | 1 |
+| Documented design limit | 22 | 0 | 0 | 22 |
+| Not examined | 9 | 0 | 0 | 9 |
+| Total | 197 | 62 | 73 | 62 |
