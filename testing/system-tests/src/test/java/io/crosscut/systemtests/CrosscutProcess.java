@@ -126,6 +126,7 @@ final class CrosscutProcess {
             .forEach(match -> pids.add(Long.valueOf(match.group(1))));
       }
     }
+    assertThat(pids).as("replaced agents, of which several show a defect").hasSizeLessThan(2);
     return pids;
   }
 
