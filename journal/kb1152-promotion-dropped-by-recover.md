@@ -26,8 +26,11 @@ another backup's directory. Its disk is unchanged. `WatermarkReader` applies the
 
 **Cost.** One optional field in `Hello`, and no stored change. A standby with only a forgotten fence needs an empty directory too, unless a promotion follows.
 
+**A regression, KB2361,** found by the tester of this fix. The omitted standby had taken part in two earlier recoveries, so its count was the higher one. Both healthy standbys excluded themselves, and advised erasing their disks.
+Counts of different branches are not ordered. A promotion that two nodes have is therefore never dropped, and a node advises erasing only once both peers have shown a history. Test: `returningStandbyWithAHigherRecoveryCountDoesNotExcludeItsPeers`.
+
 **Remainders, from reading.**
 
 - A dropped node that agents or a restore can reach, but neither peer, still serves frames.
-- Two recoveries that omit different nodes can reach the same count. Different promotions of one timeline are then still refused, but KB1153's case is not.
+- After recoveries that omit different nodes, the returning one can have an equal or higher count. Different promotions of one timeline are then still refused, but KB1153's case is not.
 - Nothing stops the services of the forgotten promotion from connecting as the second timeline 2.

@@ -452,9 +452,6 @@ public final class WatermarkReader {
 
     private void addReport(String nodeName, NodeReport report) {
       reports.put(nodeName, report);
-      if (readsCatalog) {
-        rejectDroppedPromotions();
-      }
       ages.recordReport(nodeName, report);
       connectionIdsByNode.put(nodeName, report.peerConnectionIds());
       Map<String, Long> earlierIds = earlierConnectionIds.getOrDefault(nodeName, Map.of());
@@ -470,16 +467,12 @@ public final class WatermarkReader {
     }
 
     /** A node that resumes can answer before its peers have told it of their recovery. */
-    private void rejectDroppedPromotions() {
-      for (Map.Entry<String, NodeReport> entry : List.copyOf(reports.entrySet())) {
-        PromotionHistory history = createPromotionHistory(entry.getValue());
-        if (reports.values().stream()
-            .anyMatch(
-                other -> history.isDroppedBy(createPromotionHistory(other), entry.getKey()))) {
-          reports.remove(entry.getKey());
-          failures.add(entry.getKey() + ": has a promotion that 'crosscut recover' has dropped");
-        }
-      }
+    private boolean hasDroppedPromotion(String nodeName) {
+      Map<String, PromotionHistory> histories = new TreeMap<>();
+      reports.forEach((name, report) -> histories.put(name, createPromotionHistory(report)));
+      return readsCatalog
+          && histories.keySet().stream()
+              .anyMatch(name -> PromotionHistory.isDroppedBy(nodeName, name, histories));
     }
 
     private static PromotionHistory createPromotionHistory(NodeReport report) {
@@ -534,6 +527,7 @@ public final class WatermarkReader {
     private Map<String, NodeReport> selectReports(long id) {
       Map<String, NodeReport> selected = new LinkedHashMap<>(reports);
       selected.values().removeIf(report -> !mayBelongToBackup(report, id));
+      selected.keySet().removeIf(this::hasDroppedPromotion);
       return selected;
     }
   }

@@ -1,8 +1,11 @@
 package io.crosscut.protocol.message;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -45,13 +48,23 @@ public record PromotionHistory(
   }
 
   /**
-   * Returns whether {@code other} has recovered without this node, which is named {@code nodeName},
-   * and lacks its fence or its newest promotion.
+   * Returns whether node {@code otherName} has recovered without node {@code nodeName}, and lacks a
+   * fence or promotion that only the latter is known to have. The recovery counts of nodes that
+   * have omitted each other are not ordered, so they never outweigh two nodes that agree.
    */
-  public boolean isDroppedBy(PromotionHistory other, String nodeName) {
-    return (recoveryCount < other.recoveryCount || other.omittedPeers.contains(nodeName))
-        && (timeline > other.timeline
-            || (!promotions.isEmpty() && !other.promotions.contains(promotions.getLast())));
+  public static boolean isDroppedBy(
+      String nodeName, String otherName, Map<String, PromotionHistory> historiesByNode) {
+    PromotionHistory history = requireNonNull(historiesByNode.get(nodeName));
+    PromotionHistory other = requireNonNull(historiesByNode.get(otherName));
+    return (history.recoveryCount < other.recoveryCount || other.omittedPeers.contains(nodeName))
+        && historiesByNode.entrySet().stream()
+            .noneMatch(
+                node -> !node.getKey().equals(nodeName) && node.getValue().includes(history));
+  }
+
+  private boolean includes(PromotionHistory other) {
+    return timeline >= other.timeline
+        && (other.promotions.isEmpty() || promotions.contains(other.promotions.getLast()));
   }
 
   /** Returns whether the two nodes have different promotions of one timeline. */

@@ -166,6 +166,11 @@ public final class PeerAdmission {
       return Optional.of(
           "has the data_directory of another backup than its peers; restart it with an empty one");
     }
+    if (hasDroppedPromotion() && !promotions.hasAllHistories()) {
+      return Optional.of(
+          "has a promotion to timeline %d that one peer lacks since 'crosscut recover'; start the other peer, and erase no disk. If that is lost, keep only the standby with the intended history running, and restart it"
+              .formatted(writer.getTimeline()));
+    }
     if (hasDroppedPromotion()) {
       return Optional.of(
           "has a promotion to timeline %d, which 'crosscut recover' has dropped; to save its cuts, start it where its peers cannot reach it and run 'crosscut restore' with --from this node; then restart it with an empty data_directory"

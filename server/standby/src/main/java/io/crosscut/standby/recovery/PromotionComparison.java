@@ -14,7 +14,7 @@ import java.util.TreeSet;
 final class PromotionComparison {
   private final String nodeName;
   private final KnownMetadata metadata;
-  private final Map<String, PromotionHistory> historiesByPeer = new HashMap<>();
+  private final Map<String, PromotionHistory> historiesByNode = new HashMap<>();
   private final Set<String> omittedPeers = new TreeSet<>();
   private PromotionHistory history;
 
@@ -22,6 +22,7 @@ final class PromotionComparison {
     this.nodeName = nodeName;
     this.metadata = metadata;
     history = createHistory(List.of());
+    historiesByNode.put(nodeName, history);
   }
 
   PromotionHistory getHistory() {
@@ -30,6 +31,7 @@ final class PromotionComparison {
 
   void updateHistory(List<Promotion> loggedPromotions) {
     history = createHistory(loggedPromotions);
+    historiesByNode.put(nodeName, history);
   }
 
   void recordAbsence(String peerName, List<Promotion> loggedPromotions) {
@@ -38,7 +40,7 @@ final class PromotionComparison {
   }
 
   void recordPeerHistory(String peerName, PromotionHistory peerHistory) {
-    historiesByPeer.put(peerName, peerHistory);
+    historiesByNode.put(peerName, peerHistory);
     if (!conflictsWith(peerName)) {
       omittedPeers.remove(peerName);
     }
@@ -46,18 +48,25 @@ final class PromotionComparison {
 
   /** Returns whether this node and {@code peerName} must not adopt each other's state. */
   boolean conflictsWith(String peerName) {
-    PromotionHistory peerHistory = historiesByPeer.get(peerName);
+    PromotionHistory peerHistory = historiesByNode.get(peerName);
     return peerHistory != null
-        && (peerHistory.isDroppedBy(history, peerName)
-            || history.isDroppedBy(peerHistory, nodeName)
+        && (PromotionHistory.isDroppedBy(peerName, nodeName, historiesByNode)
+            || PromotionHistory.isDroppedBy(nodeName, peerName, historiesByNode)
             || history.contradicts(peerHistory));
   }
 
   /** Returns whether the peers continue the backup without this node's fence or promotion. */
   boolean isOwnHistoryDropped() {
-    return historiesByPeer.values().stream().anyMatch(peer -> history.isDroppedBy(peer, nodeName))
-        || historiesByPeer.values().stream().filter(history::contradicts).count()
+    return historiesByNode.keySet().stream()
+            .anyMatch(name -> PromotionHistory.isDroppedBy(nodeName, name, historiesByNode))
+        || historiesByNode.values().stream().filter(history::contradicts).count()
             == ClusterConfig.GROUP_SIZE - 1;
+  }
+
+  /** Returns whether both peers have shown a history. An empty disk has none. */
+  boolean hasAllHistories() {
+    return historiesByNode.values().stream().filter(known -> known.timeline() > 0).count()
+        == ClusterConfig.GROUP_SIZE;
   }
 
   private PromotionHistory createHistory(List<Promotion> loggedPromotions) {

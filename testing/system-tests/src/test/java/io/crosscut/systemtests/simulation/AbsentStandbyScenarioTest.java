@@ -285,6 +285,31 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
   }
 
   @Test
+  void returningStandbyWithAHigherRecoveryCountDoesNotExcludeItsPeers() throws IOException {
+    storeAnnouncedCuts(STANDBYS, 0, Retention.NONE);
+    startStandbys(1, STANDBYS);
+    SimulatedDisk.Snapshot oldDisk = stopStandby2AndCopyDisk();
+    for (int recoveryCount = 0; recoveryCount < 4; recoveryCount++) {
+      rebootStandbys(STANDBYS.subList(0, 2));
+      List.of(0, 1).forEach(index -> sendQuery(index, new AcceptAbsence("standby-2")));
+      simulation.runFor(SETTLING_DURATION);
+    }
+    Retention omittedRetention = createReport("standby-0").storage().retention();
+    Promotion promotion = promoteWithOldDisk(oldDisk);
+    simulation.runFor(SETTLING_DURATION);
+    assertThat(createReport("standby-1").storage().retention().getPolicy().recoveryCount())
+        .isLessThan(omittedRetention.getPolicy().recoveryCount());
+
+    startStandbys(1, List.of("standby-0"));
+
+    assertThat(STANDBYS)
+        .map(this::createReport)
+        .allMatch(report -> !report.recovering() && promotion.equals(report.promotion()));
+    assertThat(awaitResult(() -> reader.readWatermark(0, Duration.ZERO)).watermark().timeline())
+        .isEqualTo(2);
+  }
+
+  @Test
   void returningStandbyWithAKnownPromotionIsAdmitted() {
     promoteTimeline();
     simulation.getHost("standby-0").losePower();
