@@ -12,7 +12,7 @@
 
 KB1211 had a cause in the agent too, for every external source: the proof of a cut's missing dependencies had a fingerprint of its epoch, so no waiver matched a later cut. Each missing dependency now has the hash of its stream, history and
 position as its fingerprint, up to 32 in a cut. Waiving a whole history or all lower positions was rejected, because Kafka uses offsets again within one history. `MissingDependencyWaiverTest` shows it.
-It also covers a replica's position in the lost history (KB2302, from a tester of the first fix). A replica's run is not abandoned, because it can continue in the new history.
+It also covers a replica's position in the lost history (KB2302), and an agent that restarts before the reseed and so knows no run to abandon (KB2304); a tester of the first fix found both. A replica's run is not abandoned, because it can continue in the new history.
 
 Recording every run between two markers was rejected: it needs a scan of the whole backlog, and no record names a run.
 

@@ -11,4 +11,6 @@
 
 A damaged page or an unreadable file (KB1207) cannot be found before the checkpoint, so the agent's backoff covers those.
 
-**Tests.** `ProductionLoadTest`. KB1808 needs PostgreSQL 18, which the tests do not use by default.
+**Tests.** `ProductionLoadTest`. That of KB1808 is skipped before PostgreSQL 17, and has run with `CROSSCUT_POSTGRES_VERSION=18`.
+
+The 5 s also limit how long a paused agent keeps its WAL senders from its successor (KB2207): a takeover with only three took 13 s instead of 60.

@@ -2,9 +2,11 @@ package io.crosscut.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.crosscut.connector.external.ServerInspection.Finding;
 import io.crosscut.connector.source.Source;
+import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ForwardingDisk;
 import io.crosscut.platform.system.SystemClock;
@@ -14,6 +16,8 @@ import io.crosscut.servers.postgres.PostgresCluster;
 import io.crosscut.servers.postgres.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +115,20 @@ class ProductionLoadTest {
     assertThat(backup.source.inspectConnectedServer())
         .map(Finding::subject)
         .containsExactly("max_slot_wal_keep_size");
+  }
+
+  /**
+   * Runs with {@code CROSSCUT_POSTGRES_VERSION=17} or later, which shows {@code inactive_since}.
+   */
+  @Test
+  void slotDoesNotStayIdleWhileItsPositionIsRetained() throws Exception {
+    assumeTrue(Integer.parseInt(server.queryValue("SHOW server_version_num")) >= 170_000);
+    String idleQuery = "SELECT inactive_since FROM pg_replication_slots WHERE NOT active";
+
+    try (SourceSnapshot _ = backup.source.openSnapshot()) {
+      Set<String> idleTimes = new HashSet<>();
+      server.waitUntil(() -> idleTimes.add(server.queryValue(idleQuery)) && idleTimes.size() == 3);
+    }
   }
 
   private static FutureTask<?> startSnapshot(Source source) {
