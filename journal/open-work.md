@@ -6,7 +6,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 ## Open bugs
 
 The [known issues](../docs/known-issues.md) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
-file `kbNNN-*.md` here, or is in [flags-from-content.md](flags-from-content.md). The next free id is KB550.
+file `kbNNN-*.md` here, or is in [flags-from-content.md](flags-from-content.md). [bug-states.md](bug-states.md) has the ids from KB1001 on. The next free id is KB2401.
 
 No fix has been built for KB36, KB38, KB60 and KB282, or for the remainders of KB30, KB105, KB107 and KB180. These have no test:
 
@@ -17,6 +17,14 @@ No fix has been built for KB36, KB38, KB60 and KB282, or for the remainders of K
 - No seed injects an overload, and none runs through the audit log.
 - A standby without any key verifies no MAC. The key precedes the first cut, but no acknowledgement waits until it is stored.
 - KB20's repeated pauses of several catalog standbys, and KB61's seeding after a full disk, were not examined, and no argument covers them.
+
+## Next
+
+1. The open and partly fixed bugs of [bug-states.md](bug-states.md), worst first. Those under "Without a test" in the known issues need expected-failure tests.
+2. The leads of the three `promises-*.md` and three `retest-*.md` files. Many fixes were only read by their second tester, and those that landed after it had none; each file says which.
+3. The fixes' costs are unmeasured: confirming Kafka's leaders and PostgreSQL's replicas for each cut, the longer tokens, and the checksums of PostgreSQL's copies.
+4. No stored fixture has cuts of real services from 8636c883. Its markers were undecodable for some time (KB2331), and only their bytes are pinned now.
+5. Structural checks that are not built: a simulated deposed source leader and returning standby with mutants, and a seeded round trip for PostgreSQL.
 
 ## Access
 
@@ -32,7 +40,7 @@ In this order:
    A wait relies on clocks within 5 s after a loss. No cluster test waits for a lost Kafka record.
 2. **KB541 first:** one stall without an end, whose logs were not kept; four further runs did not repeat it. The takeover's excuses in `ProgressMonitor` and the S3 agent's shorter Kafka timeouts are the newest code on that path.
    **Freshness through faults** ([real-services-faults.md](real-services-faults.md), [final-measurements.md](final-measurements.md)): the target of 500 ms beyond a service's outage is missed. Beside a throttled broker a closure takes 3 to 5 periods,
-   so closures would have to overlap. Page images saturate the scaled link after a PostgreSQL promotion. No test forces a new Kafka leader's low end in a fetch, or covers rule 12 without a check of each reported marker ([test-changes-final.md](test-changes-final.md)).
+   so closures would have to overlap. Page images saturate the scaled link after a PostgreSQL promotion. No test covers rule 12 without a check of each reported marker ([test-changes-final.md](test-changes-final.md)).
 3. Runs of earlier builds on overloaded machines had understated ages and write stalls. They were attributed to two later fixes and to the load, but not replayed. Real servers bypass the emulated disk, clock and network.
    No test has a silent journal broker for the S3 agent, or the Kafka cursor's pause.
 4. **A new PostgreSQL base** ([postgres-expiry.md](postgres-expiry.md)) crosses the link, starts again after a takeover, and reports a failure only in the log. Its link bytes and its effect on the window are unmeasured, and neither
@@ -48,7 +56,7 @@ Kafka producers of transaction version 1 that always commit again within a round
 ## Failover
 
 - [Speed](failover-speed.md): `promote` took 3.1 to 4.7 s against 3, and the first cut 2.2 to 9.3 s more against 5, on a loaded machine. A failback copies all data, and promoted agents seed it again. A rewind restores cold (rule 31's checkpoints are not built).
-- A host verifies its warm copy only at its start, and serves no metrics. One that is lost after the placement is final needs a new timeline. After a promotion, an edit goes into two files on each host.
+- A promotion reads each host's whole copy ([KB2104](kb2104-damaged-host-copy.md)), and has not been timed since. A host serves no metrics. One that is lost after the placement is final needs a new timeline. After a promotion, an edit goes into two files on each host.
 - A held cut that only the archive has cannot be promoted. An unacknowledged break after a rewind's cut flags the new timeline too.
 - The list of dependents is a superset, and lacks PostgreSQL's writes. A partial restore of a shard reads all database sources, and a key prefix takes no queue, S3 or PostgreSQL source.
 - A follower is listed only from its first applied cut. A shared region is inferred from a round trip under 4 ms.
@@ -82,7 +90,7 @@ In this order:
 | KB68 for sources, part of KB75 | Lifted: the seeds inject one unnoticed disk rollback of a source without an earlier loss, and excuse no `UNPROVEN` after a seeding. |
 | KB70, KB75 to KB79, KB81 | Partly lifted. The seeds still avoid KB17 and KB22, and excuse KB61. The latency checks on real processes stay statistical, the workloads at the peak keep their schedules, and emulated power loss reaches no reused segment |
 
-No test forces the race between a restore's listing and deletion of sources, which failed `RewindTest` once. Nor does one force [a new Kafka leader's stale end offset](test-command.md#real-servers-and-a-hundred-mutants), the inferred cause of a failure of `KafkaFailoverTest`. With the workload of `TightDiskScenarioTest` 10 s longer, a standby became full in two of six seeds; nobody examined that.
+With the workload of `TightDiskScenarioTest` 10 s longer, a standby became full in two of six seeds; nobody examined that.
 After a change of the schedules, copy the catching seeds from `target/test-logs/mutants.log` into the mutants' `First seed:` lines.
 The set-up of `reseedsWhenThePreviousGroupLosesABaseThatTheNewGroupNeeds` depends on the floor's last step. No test forces the prepared rows that a rewind lists. No long range of seeds has run with layers, takeover or the archive.
 

@@ -1,0 +1,38 @@
+# Tests that failed with correct code (KB1951)
+
+**Problem.** Three complete runs on other machines failed, each in another job, after the same commits had passed here. A review ranked 14 tests that can fail with correct code. All jobs ran at once, at a load average of 100 on 32 cores.
+
+## Changes
+
+| Cause | Change |
+|---|---|
+| Simulations, mutants and compilers competed with tests that have real timeouts | Five stages. The low priority of the simulations had not sufficed for memory or disk |
+| Each test JVM and Maven could take a quarter of the memory. One simulation fork reached 19 GB | 4 GB each. The largest scenarios pass with that |
+| Servers and dependencies were downloaded inside tests, by concurrent Maven processes | The first stage installs them alone |
+| `SnapshotTest`: the trimmer recreates a closed snapshot's lock file for a moment | The server stops before the snapshots close |
+| Latency comparisons and demos that size their load by the cores: `BenchHostsTest`, one test of `BenchVerdictTest`, `DemoTest`, `LinkEmulatorTest`, `TimedControlBlocksTest` | They run one at a time in the last stage, unchanged |
+| Exact process sets, although a spare may replace an agent that blocks for 300 ms: `LocalClusterTest`, `SecurityTest`, `IdleConnectionsTest` | They accept one replacement that the spare has logged. Two second readers found the first version, with any number, weaker. This one is still slightly weaker |
+| `PromoteTest` needed its seal within 2 s | The cancelled switchover has 10 s |
+| Kafka and MinIO were not ready, or applied a setting late | The tests poll the condition, and repeat a call after a broker's transient error, as the agent does |
+| A hang lasted an hour, and a failure deleted its logs | Each test has 10 minutes unless it says otherwise, and a failed one keeps its directory |
+
+## Unchanged suspects
+
+These still depend on a margin of time. None of them failed below.
+
+- `ResumeTest` and `BenchTest.lateBackupIsSeededAndKilledRestoreResumes` must kill a restore before it ends. Blocking it needs a proxy for the standbys, which was not built.
+- `AuditTest` sends five requests within the 3 s after which a transaction is resolved.
+- `ReconciliationTest`, `ListingCommandsTest` and `ResendTest` sleep, because no command shows their condition, or the duration is the promise.
+- `BenchTest`'s two latency comparisons are statistical. Their failure rate on an idle machine was not measured.
+
+## Repetitions
+
+At load averages of 100 to 370 on 32 cores, these passed 20 of 20 runs: the suspect test of `SnapshotTest` (with the server stopped before its reads), `ResendTest`, `LocalClusterTest`, `SecurityTest`, `ReconciliationTest`,
+`ListingCommandsTest` and `BenchTest.lateBackup...`; `ResumeTest`; `PromoteTest`; and the set-up of `AuditTest`. `TransactionCutTest` and `KafkaRestoreTest` passed 10 of 10, and `KafkaFailoverTest` 5 of 5.
+The other Kafka and S3 suspects, and the tests of the last stage, were not repeated 20 times.
+
+## Complete runs
+
+| Commit | Beside | Result |
+|---|---|---|
+| 5ddf1dcc, all jobs at once | Eight other builds and clusters | Stopped after 23 minutes. The machine's 125 GB were exhausted for ten of them, at a load average above 1,000. Five tests failed or timed out in that period; `connectors`, `mutants` and `monitoring` had passed |
