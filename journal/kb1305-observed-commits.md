@@ -21,7 +21,10 @@ If that names a plain commit after the closure's observation, `KafkaSource` asks
 
 **Wrong guess.** The commit interceptor at first asked the consumer for its generation. Kafka can call it on the heartbeat thread, where that would make the application's own call fail.
 
-**Tests.** `TrackedClientsTest`, the Python `test_kafka.py`, and `ClosureScenarioTest`. The original script pauses the agent before its observation, so it passed on the unfixed code of this release.
+**Tests.** `TrackedClientsTest`, the Python `test_kafka.py`, and `ClosureScenarioTest`.
+
+**The scripts** of KB1303, KB1305 and KB1306 pause the bus's agent before its observation, which delays both proposals, so they passed on the unfixed code. A copy of `run_with_paused_bus_agent`
+first pauses the ledger's agent for 0.3 s, and resumes it once the bus's agent is paused. With that, all three fail before the fixes and pass after them.
 
 **Cost.** A rebalance or a monitor can repeat a closure. After three restarts in a row the cut is closed, and the write counts as untracked, so that a monitor cannot stop the cuts.
 The first `position` of an unconsumed partition takes one more request. Upgrade the standbys and agents before the libraries: an earlier standby never confirms a wait with the new history.
