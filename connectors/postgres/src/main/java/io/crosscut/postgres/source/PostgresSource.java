@@ -111,6 +111,7 @@ public final class PostgresSource
 
   @Override
   public SourceSnapshot openSnapshot() throws IOException {
+    slots.retainNewWal(history.getSession().getSqlConnection());
     WalPosition start = history.readEndPosition(null);
     return takeSnapshot(
         lastComparedPosition == null ? start : start.abandonRuns(lastComparedPosition));
@@ -118,12 +119,13 @@ public final class PostgresSource
 
   @Override
   public SourceSnapshot openSuccessorSnapshot(Marker previous) throws IOException {
-    return takeSnapshot(history.readSuccessorPosition(decodeComparedMarker(previous)));
+    WalPosition start = history.readSuccessorPosition(decodeComparedMarker(previous));
+    slots.retainNewWal(history.getSession().getSqlConnection());
+    return takeSnapshot(start);
   }
 
   /** {@code start} is from the present session. */
   private SourceSnapshot takeSnapshot(WalPosition start) throws IOException {
-    slots.retainNewWal(history.getSession().getSqlConnection());
     tokens.reset();
     bases.discardAttempt();
     BaseCopy.deleteCopies(config.get(), disk);
