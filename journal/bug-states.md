@@ -1,6 +1,6 @@
 # States of the bugs from KB1001 on
 
-The state of each id at f41519da. KB1001 to KB1955 were listed for 8636c883, and the ids from KB2101 on were found later.
+The state of each id at 455a5378. KB1001 to KB1955 were listed for 8636c883, and the ids from KB2101 on were found later.
 A model compiled this from the code, the fixes' journal files and the reports of their authors and testers. The
 [known issues](../docs/known-issues.md) describe what still affects users.
 
@@ -11,8 +11,9 @@ A model compiled this from the code, the fixes' journal files and the reports of
 | reading | Only the code or the records were read |
 
 Runs and test results are those that the authors and testers reported, except the runs of KB1156, KB1157, KB1158, KB1509,
-KB2301, KB2302, KB2303 and KB2304, which were made once each on f41519da for this list. For a partly fixed bug, the evidence
-concerns the fix; its remainder is from reading.
+KB2301, KB2302, KB2303 and KB2304 on f41519da, and of KB1152, KB1153, KB1154, KB1503 and KB1605 on 676605e9, which were made once
+each for this list. The scripts of KB1211, KB1303, KB1305, KB1306 and KB1506 ran with changes that their journal files describe.
+For a partly fixed bug, the evidence concerns the fix; its remainder is from reading, unless it has an id of its own.
 
 ## Fixed
 
@@ -27,17 +28,18 @@ concerns the fix; its remainder is from reading.
 | KB1032 | test | 0fdc8bd0: [takeover](takeover.md). `ExternalSimulationTest.losesAtMost500MsWithTheHostOfAWriter` |
 | KB1037 | reading | 0fdc8bd0: the version is 3.0.0 |
 | KB1103 | test | [kb1103-gap-read-restarted](kb1103-gap-read-restarted.md). The test covers one class, and the script's pass depends on the machine's speed |
-| KB1154 | test | [kb1154-failed-open-kept-the-lock](kb1154-failed-open-kept-the-lock.md) |
+| KB1154 | run | [kb1154-failed-open-kept-the-lock](kb1154-failed-open-kept-the-lock.md) |
 | KB1201 | run | [kb1201-cloned-shards](kb1201-cloned-shards.md); needs the present wrappers |
-| KB1202, KB1205, KB1211, KB2302, KB2304 | run | [kb1205-postgres-runs-and-seedings](kb1205-postgres-runs-and-seedings.md). The last id is fixed by the waiver of 155b0a38: its position flags cuts until one `acknowledge` |
+| KB1202, KB1211, KB2302, KB2304 | run | [kb1205-postgres-runs-and-seedings](kb1205-postgres-runs-and-seedings.md). The last two can flag cuts until one further `acknowledge` |
 | KB1204, KB1208, KB1708 | run | [kb1204-postgres-settings](kb1204-postgres-settings.md) |
+| KB1205 | test | [kb1205-postgres-runs-and-seedings](kb1205-postgres-runs-and-seedings.md) |
 | KB1206, KB1502 | run | [kb1502-damaged-postgres-copy](kb1502-damaged-postgres-copy.md) |
 | KB1207, KB1505, KB1508 | run | [kb1207-seeding-backoff](kb1207-seeding-backoff.md), [kb1508-postgres-production-load](kb1508-postgres-production-load.md) |
-| KB1209, KB1214, KB2201, KB2208, KB2209 | test | [kb1213-jdbc-equivalence](kb1213-jdbc-equivalence.md) |
+| KB1209, KB1214, KB2201, KB2208, KB2209 | run | [kb1213-jdbc-equivalence](kb1213-jdbc-equivalence.md) |
 | KB1210, KB1506 | run | 0fdc8bd0: the agent's journal is only a cache. [kb1506-lost-agent-directory](kb1506-lost-agent-directory.md); one script needed an edit of its set-up |
 | KB1301 | run | [kb1301-kafka-restored-settings](kb1301-kafka-restored-settings.md) |
 | KB1304, KB1602 | run | 0fdc8bd0: `TransferReader` no longer verifies an external marker again. No repository test |
-| KB1306, KB1308, KB1851, KB2210 | test | [kb1306-kafka-wrapper-gaps](kb1306-kafka-wrapper-gaps.md) |
+| KB1306, KB1308, KB2210 | run | [kb1306-kafka-wrapper-gaps](kb1306-kafka-wrapper-gaps.md) |
 | KB1309 | run | [kb1309-occupied-kafka-destination](kb1309-occupied-kafka-destination.md) |
 | KB1310 | run | [kb1310-unreplicated-offsets-topic](kb1310-unreplicated-offsets-topic.md). `doctor` warns; cuts still need that topic |
 | KB1312, KB1601 | run | [kb1601-kafka-marker-limits](kb1601-kafka-marker-limits.md) |
@@ -47,8 +49,7 @@ concerns the fix; its remainder is from reading.
 | KB1407, KB1507 | run | [kb1407-stalled-closures](kb1407-stalled-closures.md) |
 | KB1408 | run | [kb1408-s3-throttling](kb1408-s3-throttling.md) |
 | KB1501 | run | [kb1501-refused-topology-committed](kb1501-refused-topology-committed.md) |
-| KB1503, KB2202 | test | [kb2202-postgres-drill-and-doctor](kb2202-postgres-drill-and-doctor.md) |
-| KB1504 | run | [kb2202-postgres-drill-and-doctor](kb2202-postgres-drill-and-doctor.md) |
+| KB1503, KB1504, KB2202 | run | [kb2202-postgres-drill-and-doctor](kb2202-postgres-drill-and-doctor.md) |
 | KB1509 | run | 0fdc8bd0: `identity` has a newer format version, which 2.0.0 refuses. `scripts/check-upgrade` checks it |
 | KB1510 | run | [kb1510-marker-time](kb1510-marker-time.md) |
 | KB1603 | test | [kb1603-seeding-large-records](kb1603-seeding-large-records.md). The script also passed without the fix |
@@ -61,7 +62,8 @@ concerns the fix; its remainder is from reading.
 | KB1801 | test | [kb1301-kafka-restored-settings](kb1301-kafka-restored-settings.md) |
 | KB1803 | test | [kb1309-occupied-kafka-destination](kb1309-occupied-kafka-destination.md) |
 | KB1805, KB1807 | test | [kb1805-kafka-fetch-answers](kb1805-kafka-fetch-answers.md); no tiered storage was run |
-| KB1808 | reading | [kb1508-postgres-production-load](kb1508-postgres-production-load.md); `SlotKeeper.ADVANCE_QUERY`. No test, and no run on PostgreSQL 18 |
+| KB1808 | test | [kb1508-postgres-production-load](kb1508-postgres-production-load.md); the test is skipped before PostgreSQL 17, and has run on 18 |
+| KB1851 | test | [kb1306-kafka-wrapper-gaps](kb1306-kafka-wrapper-gaps.md) |
 | KB1852 | test | [kb1852-own-lock-released](kb1852-own-lock-released.md) |
 | KB1856 | test | [kb1856-unwritten-witness](kb1856-unwritten-witness.md) |
 | KB1952, KB1954 | test | 0fdc8bd0; the tests that force them are in [kb1302-deposed-kafka-leader](kb1302-deposed-kafka-leader.md) |
@@ -70,17 +72,18 @@ concerns the fix; its remainder is from reading.
 | KB2104 | run | [kb2104-damaged-host-copy](kb2104-damaged-host-copy.md) |
 | KB2105 | run | [kb2105-dependents-across-logs](kb2105-dependents-across-logs.md) |
 | KB2106 | run | [kb2106-resend-after-a-rebuild](kb2106-resend-after-a-rebuild.md) |
-| KB2151, KB2153, KB2157 | test | [kb2151-object-locks](kb2151-object-locks.md) |
-| KB2152 | test | [kb2152-full-archive](kb2152-full-archive.md) |
-| KB2154 | test | [kb2154-break-hold-terms](kb2154-break-hold-terms.md) |
-| KB2155 | test | [kb2155-damaged-segment-base](kb2155-damaged-segment-base.md) |
-| KB2156 | test | [kb2156-dry-run-evicted-layers](kb2156-dry-run-evicted-layers.md) |
-| KB2203, KB2206 | test | [kb2203-postgres-commit-beyond-the-end](kb2203-postgres-commit-beyond-the-end.md) |
-| KB2204 | test | [kb2204-imported-token-time](kb2204-imported-token-time.md) |
-| KB2205, KB2207 | test | [kb1508-postgres-production-load](kb1508-postgres-production-load.md). The takeover waits for the 5 s sender timeout |
+| KB2151, KB2153, KB2157 | run | [kb2151-object-locks](kb2151-object-locks.md) |
+| KB2152 | run | [kb2152-full-archive](kb2152-full-archive.md) |
+| KB2154 | run | [kb2154-break-hold-terms](kb2154-break-hold-terms.md) |
+| KB2155 | run | [kb2155-damaged-segment-base](kb2155-damaged-segment-base.md) |
+| KB2156 | run | [kb2156-dry-run-evicted-layers](kb2156-dry-run-evicted-layers.md) |
+| KB2203, KB2206 | run | [kb2203-postgres-commit-beyond-the-end](kb2203-postgres-commit-beyond-the-end.md). The second script passed 7 of 8 runs; one hung before its first cut, for an unknown reason |
+| KB2204 | run | [kb2204-imported-token-time](kb2204-imported-token-time.md) |
+| KB2205, KB2207 | run | [kb1508-postgres-production-load](kb1508-postgres-production-load.md). The takeover waits for the 5 s sender timeout |
 | KB2301 | run | [kb2301-held-cursor](kb2301-held-cursor.md) |
-| KB2331 | test | [kb2331-kafka-marker-version](kb2331-kafka-marker-version.md), [kb2331-s3-released-markers](kb2331-s3-released-markers.md); Kafka's upgrade was also run |
-| KB2332 | test | [kb2332-consumed-tokens](kb2332-consumed-tokens.md) |
+| KB2331 | run | [kb2331-kafka-marker-version](kb2331-kafka-marker-version.md), [kb2331-s3-released-markers](kb2331-s3-released-markers.md) |
+| KB2332 | run | [kb2332-consumed-tokens](kb2332-consumed-tokens.md) |
+| KB2361 | test | [kb1152-promotion-dropped-by-recover](kb1152-promotion-dropped-by-recover.md) |
 
 ## Partly fixed
 
@@ -99,17 +102,18 @@ concerns the fix; its remainder is from reading.
 | KB1053 | reading | 0fdc8bd0: `demo` and `bench` run real servers. [Independent tests](promises-external.md) | AWS, PgBouncer, PostgreSQL 16 and 17, older brokers, `ArchitectureTest` |
 | KB1060 | reading | 0fdc8bd0: 13,200 seeds, [a promise check](final-check.md) and new figures | No 100,000 seeds, and no range since these fixes |
 | KB1101, KB1102, KB1155 | run | [kb1101-waiver-of-all-runs](kb1101-waiver-of-all-runs.md) | A run that no witness saw, or before the last 64, opens a new break |
-| KB1151 | test | [kb1151-cancelled-download](kb1151-cancelled-download.md) | A write that has passed its check can finish |
-| KB1152, KB1153 | test | [kb1152-promotion-dropped-by-recover](kb1152-promotion-dropped-by-recover.md) | An excluded standby that reaches no peer serves frames; two recoveries can have equal counts; the dropped services can connect |
+| KB1151 | run | [kb1151-cancelled-download](kb1151-cancelled-download.md) | A write that has passed its check can finish |
+| KB1152, KB1153 | run | [kb1152-promotion-dropped-by-recover](kb1152-promotion-dropped-by-recover.md) | An excluded standby that reaches no peer serves frames; the dropped services can connect; KB2363 |
 | KB1203 | test | [kb1203-deposed-postgres-primary](kb1203-deposed-postgres-primary.md) | The promotion of a replica that the agent cannot reach |
-| KB1212, KB1213 | test | [kb1213-jdbc-equivalence](kb1213-jdbc-equivalence.md) | Python does not split a script, which can take the snapshot early or commit without a token |
+| KB1212, KB1213 | run | [kb1213-jdbc-equivalence](kb1213-jdbc-equivalence.md) | Python does not split a script, which can take the snapshot early or commit without a token |
 | KB1215 | run | [kb1215-settings-after-start](kb1215-settings-after-start.md) | S3's lifecycle rules and journal settings are inspected only at the start |
 | KB1302, KB1403 | run | [kb1302-deposed-kafka-leader](kb1302-deposed-kafka-leader.md), [kb1403-deposed-journal-leader](kb1403-deposed-journal-leader.md) | The agent reaches only the deposed leader, which was the only in-sync replica |
-| KB1303, KB1404 | test | [kb1303-carried-dependencies](kb1303-carried-dependencies.md) | Dependencies beyond 60 s or the size limits, or read from a store that is not backed up, only count as untracked |
-| KB1305 | test | [kb1305-observed-commits](kb1305-observed-commits.md) | After three restarts of a closure, the write only counts as untracked |
+| KB1303 | run | [kb1303-carried-dependencies](kb1303-carried-dependencies.md) | Dependencies beyond 60 s or the size limits, or read from a store that is not backed up, only count as untracked |
+| KB1305 | run | [kb1305-observed-commits](kb1305-observed-commits.md) | After three restarts of a closure, the write only counts as untracked |
 | KB1307 | run | [kb1307-dependency-on-new-stream](kb1307-dependency-on-new-stream.md) | The same if the broker's metadata still lacks the partition |
 | KB1311 | run | [kb1311-short-tombstone-retention](kb1311-short-tombstone-retention.md) | A slow seeding restarts if the cleaner removes records that it has read |
 | KB1402 | test | [kb1402-s3-seeding-accepts-loss](kb1402-s3-seeding-accepts-loss.md) | Only the newest and recent versions are compared if the last cut is over a day old, and only the newest if its marker node is gone |
+| KB1404 | test | [kb1303-carried-dependencies](kb1303-carried-dependencies.md) | Dependencies beyond 60 s or the size limits, or read from a store that is not backed up, only count as untracked |
 | KB1707 | run | [kb1508-postgres-production-load](kb1508-postgres-production-load.md) | The shutdown waits 5 s instead of 60 |
 | KB1804 | test | [kb1804-s3-aws-defaults](kb1804-s3-aws-defaults.md) | XXHASH checksums are unverified; not run on AWS |
 | KB1806 | test | [kb1804-s3-aws-defaults](kb1804-s3-aws-defaults.md) | A delete marker that expires before any cut has it is a missing dependency |
@@ -118,7 +122,7 @@ concerns the fix; its remainder is from reading.
 | KB1855 | test | [kb1855-unchecked-connector-exception](kb1855-unchecked-connector-exception.md) | `comparePositions`, `getMarker`, `releaseWriterState` and `StagedUploads` |
 | KB1857 | test | [kb1857-evicted-alert-proofs](kb1857-evicted-alert-proofs.md) | A break waives only 64 runs |
 | KB1951 | reading | 5ddf1dcc, 8aa473de, 4a1bc6f8 and 6075d066 remove test races | No complete CI run had passed when this was written |
-| KB2101, KB2102, KB2103 | run | [kb2101-rebuild-of-one-source](kb2101-rebuild-of-one-source.md) | In that order: a stale directory can be started by hand; a reseed of the other database hides its commit; a diverged source's former agent blocks the new one |
+| KB2101, KB2102, KB2103 | run | [kb2101-rebuild-of-one-source](kb2101-rebuild-of-one-source.md) | In that order: a stale directory can be started by hand; a reseed of the other database hides its commit; a diverged source's former agent blocks the new one. See also KB2362 |
 | KB2303 | run | [kb1205-postgres-runs-and-seedings](kb1205-postgres-runs-and-seedings.md) | After a further clean restart, the dependency only counts as untracked |
 
 ## Open
@@ -139,11 +143,11 @@ concerns the fix; its remainder is from reading.
 | KB1156 | run | Errors in a `[[standin]]` table name no line |
 | KB1157 | run | A truncated stand-in object gives `DOWNLOAD_LOST` |
 | KB1158 | run | A transfer above 128 MiB commits |
-| KB1605 | reading | A batch deletion in a flat MinIO bucket stalls the cuts; `KeyResolver` still lists each key |
+| KB1605 | run | A batch deletion in a flat MinIO bucket stalls the cuts, for 29 s in the latest run |
 | KB1802 | test | A restore resets unlogged sequences. `RestoreTest` has the expected failure, and `doctor` names them |
 | KB1901, KB1902, KB1903 | reading | False outages, a decreasing age and green failed nodes. `AgeHistory` and the dashboard's files are unchanged |
-| KB2361 | run | After three recoveries that omit different standbys, both intact standbys exclude themselves, and status advises erasing them. A regression of 01a9a8d9 |
 | KB2362 | run | A rebuild splits a transfer if the other database's service is down while its agent runs |
+| KB2363 | run | After two recoveries that omit different standbys, the peers adopt a returning standby's forgotten promotion, and drop confirmed cuts |
 
 ## Missing feature
 
@@ -174,10 +178,10 @@ concerns the fix; its remainder is from reading.
 
 | State | Ids | By run | By test | By reading |
 |---|---|---|---|---|
-| Fixed | 95 | 44 | 48 | 3 |
-| Partly fixed | 42 | 13 | 22 | 7 |
-| Open | 28 | 5 | 3 | 20 |
+| Fixed | 96 | 68 | 26 | 2 |
+| Partly fixed | 42 | 20 | 15 | 7 |
+| Open | 28 | 6 | 3 | 19 |
 | Missing feature | 1 | 0 | 0 | 1 |
 | Documented design limit | 22 | 0 | 0 | 22 |
 | Not examined | 9 | 0 | 0 | 9 |
-| Total | 197 | 62 | 73 | 62 |
+| Total | 198 | 94 | 44 | 60 |
