@@ -32,5 +32,6 @@ Counts of different branches are not ordered. A promotion that two nodes have is
 **Remainders, from reading.**
 
 - A dropped node that agents or a restore can reach, but neither peer, still serves frames.
-- After recoveries that omit different nodes, the returning one can have an equal or higher count. Different promotions of one timeline are then still refused, but KB1153's case is not.
+- After recoveries that omit different nodes, the returning one can have an equal or higher count. Different promotions of one timeline are then still refused, but KB1153's case is not, once the peers have restarted.
+  The tester has shown that as KB2363, which has an expected-failure test. Storing `omittedPeers` would end it, but lets a lagging node refuse a later, valid promotion; that is not built.
 - Nothing stops the services of the forgotten promotion from connecting as the second timeline 2.

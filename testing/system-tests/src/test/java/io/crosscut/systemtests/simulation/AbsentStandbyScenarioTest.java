@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.admin.StandbyClient;
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.decision.DecisionSession;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Platform;
 import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.CatalogProtocol.AcceptAbsence;
@@ -286,14 +287,7 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
 
   @Test
   void returningStandbyWithAHigherRecoveryCountDoesNotExcludeItsPeers() throws IOException {
-    storeAnnouncedCuts(STANDBYS, 0, Retention.NONE);
-    startStandbys(1, STANDBYS);
-    SimulatedDisk.Snapshot oldDisk = stopStandby2AndCopyDisk();
-    for (int recoveryCount = 0; recoveryCount < 4; recoveryCount++) {
-      rebootStandbys(STANDBYS.subList(0, 2));
-      List.of(0, 1).forEach(index -> sendQuery(index, new AcceptAbsence("standby-2")));
-      simulation.runFor(SETTLING_DURATION);
-    }
+    SimulatedDisk.Snapshot oldDisk = recoverWithoutStandby2();
     Retention omittedRetention = createReport("standby-0").storage().retention();
     Promotion promotion = promoteWithOldDisk(oldDisk);
     simulation.runFor(SETTLING_DURATION);
@@ -310,6 +304,23 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
   }
 
   @Test
+  @KnownBug(ids = "KB2363", failure = "timelines after the return")
+  void forgottenPromotionOfAStandbyWithEarlierRecoveriesDoesNotEndTheTimeline() throws IOException {
+    SimulatedDisk.Snapshot oldDisk = recoverWithoutStandby2();
+    promoteTimeline();
+    recoverWithOldDisk(oldDisk);
+    SURVIVORS.forEach(name -> restartProcesses(List.of(name)));
+    assertThat(SURVIVORS).map(name -> createReport(name).timeline()).containsOnly(1);
+
+    startStandbys(1, List.of("standby-0"));
+
+    assertThat(SURVIVORS)
+        .map(name -> createReport(name).timeline())
+        .as("timelines after the return")
+        .containsOnly(1);
+  }
+
+  @Test
   void returningStandbyWithAKnownPromotionIsAdmitted() {
     promoteTimeline();
     simulation.getHost("standby-0").losePower();
@@ -321,6 +332,19 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
 
     assertThat(createReport("standby-0").recovering()).isFalse();
     assertThat(createReport("standby-0").watermark().timeline()).isEqualTo(3);
+  }
+
+  /** Raises the recovery count of standbys 0 and 1, and returns the earlier disk of standby 1. */
+  private SimulatedDisk.Snapshot recoverWithoutStandby2() throws IOException {
+    storeAnnouncedCuts(STANDBYS, 0, Retention.NONE);
+    startStandbys(1, STANDBYS);
+    SimulatedDisk.Snapshot oldDisk = stopStandby2AndCopyDisk();
+    for (int recoveryCount = 0; recoveryCount < 4; recoveryCount++) {
+      rebootStandbys(STANDBYS.subList(0, 2));
+      List.of(0, 1).forEach(index -> sendQuery(index, new AcceptAbsence("standby-2")));
+      simulation.runFor(SETTLING_DURATION);
+    }
+    return oldDisk;
   }
 
   /** Returns the disk of standby 1 from before the promotion. */
