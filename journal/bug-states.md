@@ -83,7 +83,7 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 | KB2301 | run | [kb2301-held-cursor](kb2301-held-cursor.md) |
 | KB2331 | run | [kb2331-kafka-marker-version](kb2331-kafka-marker-version.md), [kb2331-s3-released-markers](kb2331-s3-released-markers.md) |
 | KB2332 | run | [kb2332-consumed-tokens](kb2332-consumed-tokens.md) |
-| KB2361 | test | [kb1152-promotion-dropped-by-recover](kb1152-promotion-dropped-by-recover.md) |
+| KB2361 | run | [kb1152-promotion-dropped-by-recover](kb1152-promotion-dropped-by-recover.md) |
 
 ## Partly fixed
 
@@ -178,10 +178,10 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 
 | State | Ids | By run | By test | By reading |
 |---|---|---|---|---|
-| Fixed | 96 | 68 | 26 | 2 |
+| Fixed | 96 | 69 | 25 | 2 |
 | Partly fixed | 42 | 20 | 15 | 7 |
 | Open | 28 | 6 | 3 | 19 |
 | Missing feature | 1 | 0 | 0 | 1 |
 | Documented design limit | 22 | 0 | 0 | 22 |
 | Not examined | 9 | 0 | 0 | 9 |
-| Total | 198 | 94 | 44 | 60 |
+| Total | 198 | 95 | 43 | 60 |
