@@ -37,6 +37,7 @@ The other Kafka and S3 suspects, and the tests of the last stage, were not repea
 |---|---|---|
 | 5ddf1dcc, all jobs at once | Eight other builds and clusters | Stopped after 23 minutes. The machine's 125 GB were exhausted for ten of them, at a load average above 1,000. Five tests failed or timed out in that period; `connectors`, `mutants` and `monitoring` had passed |
 | c3208b32, in stages | Up to eight other builds and clusters | 31:31. One deterministic failure: a fix had moved PostgreSQL's probe before the check of its slot, so `InspectionTest` got another error. 455a5378 restores that order |
+| bfbb7755, in stages | Nothing | One failure, a race in `PromotionSafetyTest` that needs a fast machine. Its promoted service took a write within a second of the promotion, before any epoch had opened, and the test took the earlier timeline's cut for that write's. The kept logs showed it. That test and `PromoteTest` now also wait for a cut of the new timeline |
 
 Two failures occurred outside those runs. `SourceFailureScenarioTest` failed because its faults did not reach a new connector method, which they now do. `FleetFailoverTest` found no catalog leader within 10 s once, on three cores
 beside a complete run. Its logs were not found, so starvation is only the probable cause.

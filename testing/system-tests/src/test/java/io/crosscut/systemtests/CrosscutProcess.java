@@ -7,6 +7,7 @@ import io.crosscut.admin.process.ProcessInspector;
 import io.crosscut.bench.local.Workspace;
 import io.crosscut.cli.InProcessCommand;
 import io.crosscut.platform.codec.Json;
+import io.crosscut.protocol.config.ClusterConfig;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -103,6 +104,22 @@ final class CrosscutProcess {
 
   static void awaitSavedCut(CatalogClient catalog, long epoch) throws Exception {
     waitUntil("cut " + epoch + " is saved", () -> catalog.getStatus().savedEpoch() >= epoch);
+  }
+
+  /**
+   * Also waits for a cut of the timeline of {@code config}. A promoted service takes writes before
+   * its first epoch opens, so their epoch can be that of an earlier timeline's cut.
+   */
+  static void awaitSavedWrite(CatalogClient catalog, ClusterConfig config, long epoch)
+      throws Exception {
+    waitUntil(
+        "timeline " + config.getTimeline() + " has a saved cut",
+        () -> {
+          long savedEpoch = catalog.getStatus().savedEpoch();
+          return catalog.getTopology().listSourcesAt(savedEpoch).stream()
+              .anyMatch(source -> source.timeline() == config.getTimeline());
+        });
+    awaitSavedCut(catalog, epoch);
   }
 
   /** Returns the running processes that have a path under {@code directory} as an argument. */

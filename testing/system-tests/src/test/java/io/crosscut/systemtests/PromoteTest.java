@@ -238,7 +238,7 @@ class PromoteTest {
 
   private long awaitSavedEpoch(long epoch) throws Exception {
     try (CatalogClient catalog = new CatalogClient(ConfigFiles.read(configFile))) {
-      CrosscutProcess.awaitSavedCut(catalog, epoch);
+      CrosscutProcess.awaitSavedWrite(catalog, ConfigFiles.read(configFile), epoch);
       return catalog.getStatus().savedEpoch();
     }
   }

@@ -351,7 +351,8 @@ class PromotionSafetyTest {
             new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()));
         CatalogClient catalog = new CatalogClient(cluster.getConfig())) {
       client.getObjectStore().upload(key, () -> new ByteArrayInputStream(content)).join();
-      CrosscutProcess.awaitSavedCut(catalog, client.getCausalContext().getTimestamp().epoch());
+      CrosscutProcess.awaitSavedWrite(
+          catalog, cluster.getConfig(), client.getCausalContext().getTimestamp().epoch());
     }
   }
 
