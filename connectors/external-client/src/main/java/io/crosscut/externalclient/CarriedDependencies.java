@@ -67,11 +67,14 @@ final class CarriedDependencies {
     liveEntriesBySequence.headMap(sequence, true).clear();
   }
 
-  void expireCarriedBefore(long timeNanos) {
+  /** Returns whether any dependency has expired. */
+  boolean expireCarriedBefore(long timeNanos) {
+    int previousCount = liveEntriesBySequence.size();
     Iterator<Entry> entries = liveEntriesBySequence.values().iterator();
     while (entries.hasNext() && entries.next().carriedAtNanos - timeNanos < 0) {
       entries.remove();
     }
+    return liveEntriesBySequence.size() < previousCount;
   }
 
   void visitAll(Consumer<ExternalDependency> visitor) {

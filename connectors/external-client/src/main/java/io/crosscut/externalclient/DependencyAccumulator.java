@@ -45,15 +45,16 @@ public final class DependencyAccumulator {
     return items.contains(dependency);
   }
 
-  /** Removes exactly {@code dependency}. A higher position of its log stays. */
-  void removeDependency(ExternalDependency dependency) {
+  /** Returns whether it has removed exactly {@code dependency}. A higher position stays. */
+  boolean removeDependency(ExternalDependency dependency) {
     boolean isRemoved =
         dependency instanceof PositionDependency position
             ? positionsByLog.remove(getLogId(position), position)
             : items.remove(dependency);
     if (isRemoved) {
-      maxEncodedBytes -= computeGrowthBytes(dependency);
+      maxEncodedBytes -= computeMaxBytes(dependency);
     }
+    return isRemoved;
   }
 
   /** Returns by how much adding {@code dependency} would raise {@link #getMaxEncodedBytes}. */
@@ -79,14 +80,42 @@ public final class DependencyAccumulator {
 
   /** Returns the positions and then the items, each in the order of a token's encoding. */
   public List<ExternalDependency> listDependencies() {
-    List<ExternalDependency> dependencies = new ArrayList<>(positionsByLog.values());
-    dependencies.addAll(items);
-    dependencies.sort(DependencyAccumulator::compareDependencies);
-    return List.copyOf(dependencies);
+    List<ExternalDependency> dependencies = new ArrayList<>(getDependencyCount());
+    copyDependencies(dependencies);
+    return sortDependencies(dependencies);
+  }
+
+  int getDependencyCount() {
+    return positionsByLog.size() + items.size();
+  }
+
+  /** Appends the dependencies to {@code destination}, in no order. */
+  void copyDependencies(List<ExternalDependency> destination) {
+    destination.addAll(positionsByLog.values());
+    destination.addAll(items);
+  }
+
+  /** Returns what {@link #listDependencies} would for an accumulator with {@code dependencies}. */
+  static List<ExternalDependency> sortDependencies(List<ExternalDependency> dependencies) {
+    if (isCanonical(dependencies)) {
+      return List.copyOf(dependencies);
+    }
+    ExternalDependency[] sorted = dependencies.toArray(new ExternalDependency[0]);
+    Arrays.sort(sorted, DependencyAccumulator::compareDependencies);
+    int count = 0;
+    for (ExternalDependency dependency : sorted) {
+      if (count == 0 || compareDependencies(sorted[count - 1], dependency) != 0) {
+        sorted[count++] = dependency;
+      } else if (dependency instanceof PositionDependency position
+          && position.position() > ((PositionDependency) sorted[count - 1]).position()) {
+        sorted[count - 1] = position;
+      }
+    }
+    return List.of(Arrays.copyOf(sorted, count));
   }
 
   /** Returns whether {@link #listDependencies} would return {@code dependencies} unchanged. */
-  static boolean isCanonical(List<ExternalDependency> dependencies) {
+  private static boolean isCanonical(List<ExternalDependency> dependencies) {
     ExternalDependency previous = null;
     for (ExternalDependency dependency : dependencies) {
       if (previous != null && compareDependencies(previous, dependency) >= 0) {
@@ -108,9 +137,20 @@ public final class DependencyAccumulator {
     }
     return left instanceof PositionDependency position
         ? Long.compare(position.history(), ((PositionDependency) right).history())
-        : Arrays.compareUnsigned(
-            ((ItemDependency) left).itemId().getBytes(UTF_8),
-            ((ItemDependency) right).itemId().getBytes(UTF_8));
+        : compareItemIds(((ItemDependency) left).itemId(), ((ItemDependency) right).itemId());
+  }
+
+  /** Compares the UTF-8 bytes, whose order is that of the characters below the surrogates. */
+  private static int compareItemIds(String left, String right) {
+    int length = Math.min(left.length(), right.length());
+    int index = 0;
+    while (index < length && left.charAt(index) == right.charAt(index)) {
+      index++;
+    }
+    return index < length
+            && Math.max(left.charAt(index), right.charAt(index)) < Character.MIN_SURROGATE
+        ? left.charAt(index) - right.charAt(index)
+        : Arrays.compareUnsigned(left.getBytes(UTF_8), right.getBytes(UTF_8));
   }
 
   private static LogId getLogId(PositionDependency dependency) {

@@ -6,10 +6,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +75,15 @@ public final class DependencyContext {
   private final CarriedDependencies inheritedItems =
       new CarriedDependencies(MAX_INHERITED_ITEM_BYTES, MAX_EXPORTED_ITEM_BYTES);
 
-  /** The sequence number through which each destination has the carried dependencies. */
-  private final Map<Long, Long> storedSequencesByDestinationId = new LinkedHashMap<>();
+  private final List<CarriedDependencies> carriedSets =
+      List.of(carriedPositions, carriedItems, inheritedItems);
+
+  /** In the order of their last use. */
+  private final Map<Long, DestinationState> statesByDestinationId =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  /** Grows with each change that can affect the token of a write. */
+  private long version = 1;
 
   private long carriedSequence;
   private final LongSupplier monotonicClock;
@@ -102,6 +112,18 @@ public final class DependencyContext {
 
   private long carriedImportCount;
 
+  /** What one destination has stored. The context's lock guards it. */
+  private static final class DestinationState {
+    /** The sequence number through which it has the carried dependencies. */
+    long storedSequence;
+
+    /** The context's version at the start of its newest acknowledged write. */
+    long acknowledgedVersion;
+
+    /** That of its last write, until an acknowledgement. */
+    @Nullable WriteToken lastToken;
+  }
+
   /** Ends {@link #makeCurrent}. */
   public interface Scope extends AutoCloseable {
     @Override
@@ -111,8 +133,7 @@ public final class DependencyContext {
   /** The token that one write carries. */
   public final class PendingWrite {
     private final @Nullable WriteDestination destination;
-    private final DependencyToken uncarriedToken = getUncarriedToken();
-    private final DependencyToken token;
+    private final WriteToken token;
     private final long carriedSequenceAtStart = carriedSequence;
     private final long omissionCountAtStart = omissionCount;
     private final long provisionalCountAtStart = provisionalOmissionCount;
@@ -121,23 +142,29 @@ public final class DependencyContext {
 
     private PendingWrite(@Nullable WriteDestination destination) {
       this.destination = destination;
-      List<ExternalDependency> unstored = new ArrayList<>();
-      for (CarriedDependencies carried : listCarried()) {
-        if (destination == null) {
-          carried.visitAll(unstored::add);
-        } else {
-          carried.visitUnstored(
-              destination.id(),
-              storedSequencesByDestinationId.getOrDefault(destination.id(), 0L),
-              unstored::add);
-        }
+      expireCarried();
+      if (destination == null) {
+        token = createWriteToken(CarriedDependencies::visitAll);
+        return;
       }
-      token = extendToken(uncarriedToken, unstored);
+      DestinationState state = getDestinationState(destination);
+      if (state.lastToken == null || state.lastToken.getContextVersion() != version) {
+        state.lastToken =
+            createWriteToken(
+                (carried, visitor) ->
+                    carried.visitUnstored(destination.id(), state.storedSequence, visitor));
+      }
+      token = state.lastToken;
     }
 
     /** Returns what the write must store atomically, or earlier in the same log. */
     public DependencyToken getToken() {
-      return token;
+      return token.getToken();
+    }
+
+    /** Returns the encoding of {@link #getToken}. Other writes share it, so do not modify it. */
+    public byte[] getEncodedToken() {
+      return token.getEncodedToken();
     }
 
     /**
@@ -147,24 +174,45 @@ public final class DependencyContext {
      */
     public void recordAcknowledgement(PositionDependency position) {
       synchronized (DependencyContext.this) {
-        uncarriedToken.dependencies().forEach(dependencies::removeDependency);
         if (destination == null) {
-          listCarried().forEach(carried -> carried.expireThroughSequence(carriedSequenceAtStart));
+          token.getUncarriedDependencies().forEach(dependencies::removeDependency);
+          carriedSets.forEach(carried -> carried.expireThroughSequence(carriedSequenceAtStart));
         } else {
-          recordStoredSequence(destination.id(), carriedSequenceAtStart);
-          addCarried(uncarriedToken, destination, carriedItems);
-          List<CarriedDependencies> sets = listCarried();
-          // These matter only if the destination is backed up, and then the position covers them.
-          token.dependencies().stream()
-              .filter(destination.ownDependencies())
-              .forEach(dependency -> sets.forEach(carried -> carried.expireDependency(dependency)));
+          replaceDependencies(destination);
         }
         carriedOmissionCount = Math.max(carriedOmissionCount, omissionCountAtStart);
-        provisionalOmissions.values().removeIf(number -> number <= provisionalCountAtStart);
+        if (!provisionalOmissions.isEmpty()) {
+          provisionalOmissions.values().removeIf(number -> number <= provisionalCountAtStart);
+        }
         carriedImportCount = Math.max(carriedImportCount, importCountAtStart);
         observedSinceMs = Math.max(observedSinceMs, startedAtMs);
-        cachedToken = null;
+        recordChange();
         addDependency(position);
+      }
+    }
+
+    private void replaceDependencies(WriteDestination destination) {
+      DestinationState state = getDestinationState(destination);
+      // One reply of a broker acknowledges thousands of writes, and the newest replaces the most.
+      if (token.getContextVersion() <= state.acknowledgedVersion) {
+        return;
+      }
+      state.acknowledgedVersion = token.getContextVersion();
+      state.storedSequence = carriedSequenceAtStart;
+      state.lastToken = null;
+      // A dependency that another write has replaced is already carried, or need not be.
+      List<ExternalDependency> replaced = new ArrayList<>();
+      for (ExternalDependency dependency : token.getUncarriedDependencies()) {
+        if (dependencies.removeDependency(dependency)) {
+          replaced.add(dependency);
+        }
+      }
+      addCarried(replaced, destination, carriedItems);
+      // These matter only if the destination is backed up, and then the position covers them.
+      for (ExternalDependency dependency : token.getDependencies()) {
+        if (destination.ownDependencies().test(dependency)) {
+          carriedSets.forEach(carried -> carried.expireDependency(dependency));
+        }
       }
     }
   }
@@ -200,7 +248,7 @@ public final class DependencyContext {
         > MAX_DEPENDENCY_BYTES) {
       recordOmission();
     } else if (dependencies.addDependency(dependency)) {
-      cachedToken = null;
+      recordChange();
     }
   }
 
@@ -213,20 +261,20 @@ public final class DependencyContext {
   /** Records a reply whose dependency is unknown. The next write then counts as untracked. */
   public synchronized void recordOmission() {
     omissionCount++;
-    cachedToken = null;
+    recordChange();
   }
 
   /** Acts like {@link #recordOmission}, for a {@code read} whose dependency is known at its end. */
   public synchronized void recordProvisionalOmission(Object read) {
     if (provisionalOmissions.put(read, ++provisionalOmissionCount) == null) {
-      cachedToken = null;
+      recordChange();
     }
   }
 
   /** Call it after adding the dependency of {@code read}. */
   public synchronized void withdrawOmission(Object read) {
     if (provisionalOmissions.remove(read) != null) {
-      cachedToken = null;
+      recordChange();
     }
   }
 
@@ -249,13 +297,39 @@ public final class DependencyContext {
    */
   public synchronized void addCarriedDependencies(
       DependencyToken token, WriteDestination destination) {
-    addCarried(token, destination, inheritedItems);
+    addCarried(token.dependencies(), destination, inheritedItems);
+  }
+
+  /**
+   * Acts like {@link #addCarriedDependencies(DependencyToken, WriteDestination)} for each of {@code
+   * tokens}, oldest first. It merges them without the lock, so that a consumer delays no write.
+   */
+  public void addCarriedDependencies(List<DependencyToken> tokens, WriteDestination destination) {
+    DependencyAccumulator positions = new DependencyAccumulator();
+    Set<ExternalDependency> items = new LinkedHashSet<>();
+    for (DependencyToken token : tokens) {
+      for (ExternalDependency dependency : token.dependencies()) {
+        if (dependency instanceof PositionDependency) {
+          positions.addDependency(dependency);
+        } else {
+          // The newest are last.
+          items.remove(dependency);
+          items.add(dependency);
+        }
+      }
+    }
+    List<ExternalDependency> merged = new ArrayList<>(items);
+    positions.copyDependencies(merged);
+    synchronized (this) {
+      addCarried(merged, destination, inheritedItems);
+    }
   }
 
   private void addCarried(
-      DependencyToken token, WriteDestination destination, CarriedDependencies items) {
+      List<ExternalDependency> stored, WriteDestination destination, CarriedDependencies items) {
+    version++;
     long nowNanos = monotonicClock.getAsLong();
-    for (ExternalDependency dependency : token.dependencies()) {
+    for (ExternalDependency dependency : stored) {
       if (!destination.ownDependencies().test(dependency)) {
         (dependency instanceof PositionDependency ? carriedPositions : items)
             .addDependency(dependency, ++carriedSequence, destination.id(), nowNanos);
@@ -312,10 +386,16 @@ public final class DependencyContext {
         .encodeText();
   }
 
+  /** Returns the size of {@link DependencyToken#dependencies} in {@link #getToken}. */
+  public synchronized int getDependencyCount() {
+    return dependencies.getDependencyCount();
+  }
+
   /** Returns the token for another context. */
   public synchronized DependencyToken getToken() {
     List<ExternalDependency> exported = new ArrayList<>();
-    listCarried().forEach(carried -> carried.visitExported(exported::add));
+    expireCarried();
+    carriedSets.forEach(carried -> carried.visitExported(exported::add));
     DependencyToken token = getUncarriedToken();
     return exported.isEmpty()
         ? token
@@ -337,40 +417,44 @@ public final class DependencyContext {
 
   private DependencyToken getUncarriedToken() {
     if (cachedToken == null) {
-      cachedToken =
-          new DependencyToken(
-              dependencies.listDependencies(),
-              omissionCount == carriedOmissionCount && provisionalOmissions.isEmpty());
+      cachedToken = new DependencyToken(dependencies.listDependencies(), isComplete());
     }
     return cachedToken;
   }
 
-  /** Returns all sets, after it has expired their old dependencies. */
-  private List<CarriedDependencies> listCarried() {
-    List<CarriedDependencies> sets = List.of(carriedPositions, carriedItems, inheritedItems);
+  private WriteToken createWriteToken(
+      BiConsumer<CarriedDependencies, Consumer<ExternalDependency>> carriedSelector) {
+    List<ExternalDependency> selected = new ArrayList<>();
+    dependencies.copyDependencies(selected);
+    int uncarriedCount = selected.size();
+    carriedSets.forEach(carried -> carriedSelector.accept(carried, selected::add));
+    return new WriteToken(version, selected, uncarriedCount, isComplete());
+  }
+
+  private boolean isComplete() {
+    return omissionCount == carriedOmissionCount && provisionalOmissions.isEmpty();
+  }
+
+  private void recordChange() {
+    cachedToken = null;
+    version++;
+  }
+
+  private void expireCarried() {
     long expiryNanos = monotonicClock.getAsLong() - CARRIED_RETENTION.toNanos();
-    sets.forEach(carried -> carried.expireCarriedBefore(expiryNanos));
-    return sets;
-  }
-
-  private void recordStoredSequence(long destinationId, long sequence) {
-    // Removing it first makes the map's order that of the last use.
-    Long previous = storedSequencesByDestinationId.remove(destinationId);
-    storedSequencesByDestinationId.put(
-        destinationId, previous == null ? sequence : Math.max(previous, sequence));
-    if (storedSequencesByDestinationId.size() > MAX_DESTINATION_COUNT) {
-      storedSequencesByDestinationId.remove(
-          storedSequencesByDestinationId.keySet().iterator().next());
+    for (CarriedDependencies carried : carriedSets) {
+      if (carried.expireCarriedBefore(expiryNanos)) {
+        version++;
+      }
     }
   }
 
-  /** Modifies {@code additions}. */
-  private static DependencyToken extendToken(
-      DependencyToken token, List<ExternalDependency> additions) {
-    if (additions.isEmpty()) {
-      return token;
+  private DestinationState getDestinationState(WriteDestination destination) {
+    DestinationState state =
+        statesByDestinationId.computeIfAbsent(destination.id(), id -> new DestinationState());
+    if (statesByDestinationId.size() > MAX_DESTINATION_COUNT) {
+      statesByDestinationId.remove(statesByDestinationId.keySet().iterator().next());
     }
-    additions.addAll(token.dependencies());
-    return new DependencyToken(additions, token.isComplete());
+    return state;
   }
 }

@@ -26,14 +26,14 @@ public record DependencyToken(
 
   /** Sorts {@code dependencies}, and removes those that another one implies. */
   public DependencyToken {
-    dependencies = sortDependencies(dependencies);
+    dependencies = DependencyAccumulator.sortDependencies(dependencies);
     if (!carriedDependencies.isEmpty()) {
       DependencyAccumulator uncarried = new DependencyAccumulator();
       dependencies.forEach(uncarried::addDependency);
       carriedDependencies =
           carriedDependencies.stream().filter(each -> !uncarried.impliesDependency(each)).toList();
     }
-    carriedDependencies = sortDependencies(carriedDependencies);
+    carriedDependencies = DependencyAccumulator.sortDependencies(carriedDependencies);
   }
 
   public DependencyToken(List<ExternalDependency> dependencies, boolean isComplete) {
@@ -64,16 +64,6 @@ public record DependencyToken(
   /** Acts like {@link #decodeText}, but keeps the carried dependencies separate. */
   static DependencyToken decodeExportedText(String text) {
     return TokenCodec.decodeToken(decodeBase64(text), /* separatesCarried= */ true);
-  }
-
-  private static List<ExternalDependency> sortDependencies(List<ExternalDependency> dependencies) {
-    List<ExternalDependency> copy = List.copyOf(dependencies);
-    if (DependencyAccumulator.isCanonical(copy)) {
-      return copy;
-    }
-    DependencyAccumulator accumulator = new DependencyAccumulator();
-    copy.forEach(accumulator::addDependency);
-    return accumulator.listDependencies();
   }
 
   private static byte[] decodeBase64(String text) {

@@ -129,6 +129,76 @@ class CarriedDependenciesTest {
     assertThat(token.encodeBytes()).hasSizeLessThan(1100);
   }
 
+  @Test
+  void mergedTokensKeepTheHighestPositionAndTheNewestItems() {
+    List<DependencyToken> tokens = new ArrayList<>();
+    for (int index = 500; index > 0; index--) {
+      tokens.add(
+          DependencyToken.createToken(
+              List.of(
+                  new PositionDependency(LEDGER, 0, index),
+                  new PositionDependency(AUDIT, 0, index),
+                  new ItemDependency(9, "receipt-" + index))));
+    }
+
+    context.addCarriedDependencies(tokens, createDestination(AUDIT));
+
+    assertThat(writeRecord(context, SETTLEMENTS))
+        .contains(new PositionDependency(LEDGER, 0, 500), new ItemDependency(9, "receipt-1"))
+        .doesNotContain(new ItemDependency(9, "receipt-500"))
+        .noneMatch(dependency -> dependency.streamId() == AUDIT);
+  }
+
+  @Test
+  void dependencyThatItsOwnLogHasReplacedIsNotCarriedByASlowerWrite() {
+    context.addDependency(ENTRY);
+    PendingWrite slowWrite = context.startWrite(createDestination(AUDIT));
+    writeRecord(context, LEDGER);
+
+    slowWrite.recordAcknowledgement(new PositionDependency(AUDIT, 0, 1));
+
+    assertThat(context.getToken().carriedDependencies()).isEmpty();
+  }
+
+  @Test
+  void writesShareAnEncodingUntilTheirTokenChanges() {
+    WriteDestination settlements = createDestination(SETTLEMENTS);
+    byte[] encoding = context.startWrite(settlements).getEncodedToken();
+    assertThat(context.startWrite(settlements).getEncodedToken()).isSameAs(encoding);
+
+    context.addCarriedDependencies(
+        DependencyToken.createToken(List.of(ENTRY)), createDestination(AUDIT));
+    assertThat(context.startWrite(settlements).getToken().dependencies()).containsExactly(ENTRY);
+
+    nowNanos.addAndGet(CARRIED_RETENTION.toNanos() + 1);
+    assertThat(context.startWrite(settlements).getEncodedToken()).isEqualTo(encoding);
+
+    context.recordOmission();
+    assertThat(context.startWrite(settlements).getToken().isComplete()).isFalse();
+  }
+
+  @Test
+  void acknowledgementsOfOneBatchVisitItsTokenOnce() {
+    AtomicLong visitCount = new AtomicLong();
+    WriteDestination settlements =
+        new WriteDestination(SETTLEMENTS, dependency -> visitCount.incrementAndGet() < 0);
+    for (int streamId = 100; streamId < 200; streamId++) {
+      context.addDependency(new PositionDependency(streamId, 0, 1));
+    }
+    List<PendingWrite> batch = new ArrayList<>();
+    for (int index = 0; index < 1000; index++) {
+      batch.add(context.startWrite(settlements));
+    }
+
+    for (PendingWrite write : batch) {
+      write.recordAcknowledgement(new PositionDependency(SETTLEMENTS, 0, ++lastPosition));
+    }
+
+    assertThat(visitCount).hasValueLessThanOrEqualTo(2 * 100);
+    assertThat(context.getToken().dependencies())
+        .containsExactly(new PositionDependency(SETTLEMENTS, 0, lastPosition));
+  }
+
   /** Follows only the tokens of backed-up logs, as a closure does. */
   @Test
   void tokensOfBackedUpLogsLeadToEveryEarlierWrite() {

@@ -11,10 +11,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.header.Header;
@@ -130,20 +132,39 @@ final class ClientTracker {
    */
   void recordRecordToken(
       DependencyContext context, String topic, long timestampMs, @Nullable Headers headers) {
+    DependencyToken token = readRecentToken(timestampMs, headers);
+    if (token != null) {
+      context.addCarriedDependencies(token, getDestination(topic));
+    }
+  }
+
+  /** Acts like {@link #recordRecordToken} for each of {@code records}. */
+  void recordRecordTokens(
+      DependencyContext context, String topic, List<? extends ConsumerRecord<?, ?>> records) {
+    context.addCarriedDependencies(
+        records.stream()
+            .map(record -> readRecentToken(record.timestamp(), record.headers()))
+            .filter(Objects::nonNull)
+            .toList(),
+        getDestination(topic));
+  }
+
+  private static @Nullable DependencyToken readRecentToken(
+      long timestampMs, @Nullable Headers headers) {
     if (headers == null
         || timestampMs
             < System.currentTimeMillis() - DependencyContext.CARRIED_RETENTION.toMillis()) {
-      return;
+      return null;
     }
     Header header = headers.lastHeader(KafkaDependencies.TOKEN_HEADER);
     if (header == null || header.value() == null) {
-      return;
+      return null;
     }
     try {
-      context.addCarriedDependencies(
-          DependencyToken.decodeBytes(header.value()), getDestination(topic));
+      return DependencyToken.decodeBytes(header.value());
     } catch (InvalidDependencyTokenException e) {
       // The backup counts that record, or else the reader's next write, as untracked.
+      return null;
     }
   }
 

@@ -1,7 +1,6 @@
 package io.crosscut.kafkaclient;
 
 import io.crosscut.externalclient.DependencyContext;
-import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.PositionDependency;
 import java.util.Arrays;
 import java.util.Map;
@@ -83,7 +82,7 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
           }
         };
     Future<RecordMetadata> result =
-        super.send(copyWithToken(record, write.getToken()), trackingCallback);
+        super.send(copyWithToken(record, write.getEncodedToken()), trackingCallback);
     if (openTransaction != null) {
       openTransaction.recordSend(record.topic(), write.getToken());
     }
@@ -188,7 +187,7 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
 
   /** Replaces the token of a forwarded record, and leaves the application's record unchanged. */
   private static <K, V> ProducerRecord<K, V> copyWithToken(
-      ProducerRecord<K, V> record, DependencyToken token) {
+      ProducerRecord<K, V> record, byte[] encodedToken) {
     ProducerRecord<K, V> copy =
         new ProducerRecord<>(
             record.topic(),
@@ -199,7 +198,7 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
             Arrays.asList(record.headers().toArray()));
     copy.headers()
         .remove(KafkaDependencies.TOKEN_HEADER)
-        .add(KafkaDependencies.TOKEN_HEADER, token.encodeBytes());
+        .add(KafkaDependencies.TOKEN_HEADER, encodedToken);
     return copy;
   }
 

@@ -56,10 +56,7 @@ public final class TrackingInterceptor<K, V>
       if (!consumed.isEmpty()) {
         DependencyContext context = getTracker().getContext();
         getTracker().recordRead(context, partition, consumed.get(consumed.size() - 1).offset() + 1);
-        for (ConsumerRecord<K, V> record : consumed) {
-          getTracker()
-              .recordRecordToken(context, record.topic(), record.timestamp(), record.headers());
-        }
+        getTracker().recordRecordTokens(context, partition.topic(), consumed);
         GroupTracker group = getTracker().getGroup();
         if (group != null) {
           group.recordConsumed(partition, consumed.get(0).offset());

@@ -15,12 +15,16 @@ import java.util.function.Function;
  */
 final class TransactionTracker {
   private final Map<String, DependencyAccumulator> storedDependenciesByTopic = new HashMap<>();
+  private final Map<String, DependencyToken> lastTokensByTopic = new HashMap<>();
   private final DependencyAccumulator writtenPositions = new DependencyAccumulator();
   private final Map<String, ItemDependency> commitDependenciesByTopic = new HashMap<>();
   private boolean hasOffsets;
   private boolean isCommitStarted;
 
   synchronized void recordSend(String topic, DependencyToken token) {
+    if (token.equals(lastTokensByTopic.put(topic, token))) {
+      return;
+    }
     DependencyAccumulator stored =
         storedDependenciesByTopic.computeIfAbsent(topic, key -> new DependencyAccumulator());
     token.dependencies().forEach(stored::addDependency);

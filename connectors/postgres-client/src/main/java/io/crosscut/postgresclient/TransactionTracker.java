@@ -180,7 +180,7 @@ final class TransactionTracker {
             session.getConnection(),
             () ->
                 session.executeWithParameter(
-                    write.getToken().encodeBytes(),
+                    write.getEncodedToken(),
                     formatTokenQuery(CURRENT_TRANSACTION_ID),
                     "COMMIT",
                     WalIdentity.POSITION_QUERY));
@@ -353,7 +353,7 @@ final class TransactionTracker {
       // The script's first statement discards the same work.
       DriverSession.Reply reply =
           session.executeWithParameter(
-              write.getToken().encodeBytes(),
+              write.getEncodedToken(),
               formatRewind(
                   first.kind() == Kind.ROLLBACK_TO_SAVEPOINT
                       ? Optional.of(first.argument())
@@ -378,8 +378,7 @@ final class TransactionTracker {
       SqlCommand command, String transactionIdSql, Operation operation) throws SQLException {
     PendingWrite write = contexts.get().startWrite(destination);
     DriverSession.Reply reply =
-        session.executeWithParameter(
-            write.getToken().encodeBytes(), formatTokenQuery(transactionIdSql));
+        session.executeWithParameter(write.getEncodedToken(), formatTokenQuery(transactionIdSql));
     reply.requireSuccess();
     return runAndRecord(command, StoredToken.createIfStored(write, reply), operation);
   }

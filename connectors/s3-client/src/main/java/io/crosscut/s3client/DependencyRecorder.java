@@ -21,11 +21,15 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
   Map<String, String> addToken(String key, Map<String, String> metadata) {
     Map<String, String> result =
         MetadataToken.addToken(names.bucket(), key, metadata, startWrite().getToken());
-    if (result.containsKey(MetadataToken.METADATA_KEY) || !recordIntent(List.of(key))) {
+    if (result.containsKey(MetadataToken.METADATA_KEY)) {
       return result;
     }
-    // The intent's position has replaced the dependencies, so the token may fit now.
-    return MetadataToken.addToken(names.bucket(), key, metadata, startWrite().getToken());
+    CompletableFuture<PositionDependency> intent = publishToken(Kind.INTENT, List.of(key));
+    // What other threads have added to the context since the intent does not precede this upload.
+    return journal.awaitAcknowledgement(intent)
+        ? MetadataToken.addToken(
+            names.bucket(), key, metadata, DependencyToken.createToken(List.of(intent.join())))
+        : result;
   }
 
   /**
@@ -55,9 +59,9 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
       return;
     }
     // A context that only reads would otherwise reach its size limit.
-    int previousCount = context.getToken().dependencies().size();
+    int previousCount = context.getDependencyCount();
     addItems(itemIds);
-    if (context.getToken().dependencies().size() / MAX_DEPENDENCY_COUNT
+    if (context.getDependencyCount() / MAX_DEPENDENCY_COUNT
         > previousCount / MAX_DEPENDENCY_COUNT) {
       publishToken(Kind.INTENT, List.of());
     }
@@ -71,9 +75,14 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
   }
 
   /** Publishes the context's token, which the acknowledged position then replaces. */
-  private CompletableFuture<Void> publishToken(Kind kind, List<String> items) {
+  private CompletableFuture<PositionDependency> publishToken(Kind kind, List<String> items) {
     PendingWrite write = startWrite();
-    return publishEntries(kind, write.getToken(), items).thenAccept(write::recordAcknowledgement);
+    return publishEntries(kind, write.getToken(), items)
+        .thenApply(
+            position -> {
+              write.recordAcknowledgement(position);
+              return position;
+            });
   }
 
   /** Publishes as many entries as {@code items} need. The result is the highest position. */

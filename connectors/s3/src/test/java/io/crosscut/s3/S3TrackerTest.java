@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.s3client.MetadataToken;
 import io.crosscut.s3client.S3Tracker;
+import io.crosscut.s3client.TestTrackers;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -249,6 +253,40 @@ class S3TrackerTest {
     assertThat(backup.getTexts().keySet()).noneMatch(name -> name.startsWith(key + "-"));
     assertThat(backup.dependencies).contains(createRow(1));
     assertThat(backup.untrackedCount).isZero();
+  }
+
+  @Test
+  void putStaysTrackedIfOtherThreadsFillTheContextDuringItsIntent() throws Exception {
+    // The journal holds an entry back until one that exceeds batch.size follows it.
+    Map<String, Object> properties =
+        Map.of(
+            "bootstrap.servers", SharedServers.KAFKA.getBootstrapServers(),
+            "linger.ms", 600_000,
+            "batch.size", 12_000);
+    DependencyContext context = new DependencyContext();
+    LongStream.range(1, 300).forEach(tableId -> context.addDependency(createRow(tableId)));
+    DependencyContext largeContext = new DependencyContext();
+    LongStream.range(1, 2000).forEach(tableId -> largeContext.addDependency(createRow(tableId)));
+
+    try (S3Tracker lingering = TestTrackers.createTracker(properties, bucket.name)) {
+      S3Client writer = bucket.openTrackedClient(lingering);
+      Thread upload =
+          Thread.ofPlatform()
+              .start(() -> runInContext(context, () -> bucket.putText(writer, key, "new")));
+      waitUntil(() -> Arrays.toString(upload.getStackTrace()).contains("awaitAcknowledgement"));
+      LongStream.range(300, 600).forEach(tableId -> context.addDependency(createRow(tableId)));
+      runInContext(largeContext, () -> bucket.putText(writer, key + ".other", "other"));
+      upload.join();
+    }
+
+    DependencyToken stored =
+        MetadataToken.readToken(
+            bucket.name,
+            key,
+            bucket.plainClient.headObject(r -> r.bucket(bucket.name).key(key)).metadata());
+    assertThat(stored.isComplete()).isTrue();
+    backup.cutDependencies(stored.dependencies());
+    assertThat(backup.dependencies).contains(createRow(1), createRow(299));
   }
 
   @Test

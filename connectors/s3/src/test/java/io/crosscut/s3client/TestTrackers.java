@@ -12,10 +12,11 @@ public final class TestTrackers {
   private TestTrackers() {}
 
   public static S3Tracker createTracker(String bootstrapServers, String bucket) {
+    return createTracker(Map.of("bootstrap.servers", bootstrapServers), bucket);
+  }
+
+  public static S3Tracker createTracker(Map<String, ?> kafkaProperties, String bucket) {
     return new S3Tracker(
-        Map.of("bootstrap.servers", bootstrapServers),
-        Set.of(bucket),
-        DependencyContext::getCurrent,
-        ACKNOWLEDGEMENT_TIMEOUT);
+        kafkaProperties, Set.of(bucket), DependencyContext::getCurrent, ACKNOWLEDGEMENT_TIMEOUT);
   }
 }
