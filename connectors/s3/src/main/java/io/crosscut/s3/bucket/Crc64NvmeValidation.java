@@ -1,14 +1,10 @@
 package io.crosscut.s3.bucket;
 
-import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.util.Base64;
 import java.util.Optional;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 
 /**
  * Compares a whole object with its CRC64NVME, the default checksum of AWS. The SDK skips that
@@ -21,14 +17,8 @@ final class Crc64NvmeValidation implements ExecutionInterceptor {
   @Override
   public Optional<InputStream> modifyHttpResponseContent(
       Context.ModifyHttpResponse execution, ExecutionAttributes attributes) {
-    Optional<String> expected =
-        execution.httpResponse().firstMatchingHeader("x-amz-checksum-crc64nvme");
-    boolean isWholeObject =
-        execution.request() instanceof GetObjectRequest
-            && execution.httpResponse().statusCode() == 200;
-    return isWholeObject && expected.isPresent()
-        ? execution.responseBody().map(content -> new ValidatingStream(content, expected.get()))
-        : execution.responseBody();
+    return ValidatingStream.wrapContent(execution, "CRC64NVME", Crc::new)
+        .or(execution::responseBody);
   }
 
   private static long[] createTable() {
@@ -43,45 +33,21 @@ final class Crc64NvmeValidation implements ExecutionInterceptor {
     return table;
   }
 
-  /** Throws at the end of the content if its checksum differs. */
-  private static final class ValidatingStream extends InputStream {
-    private final InputStream content;
-    private final String expected;
+  private static final class Crc implements ValidatingStream.Digest {
     private long remainder = -1;
 
-    ValidatingStream(InputStream content, String expected) {
-      this.content = content;
-      this.expected = expected;
-    }
-
     @Override
-    public int read() throws IOException {
-      byte[] single = new byte[1];
-      return readNBytes(single, 0, 1) == 0 ? -1 : Byte.toUnsignedInt(single[0]);
-    }
-
-    @Override
-    public int read(byte[] bytes, int offset, int length) throws IOException {
-      int byteCount = content.read(bytes, offset, length);
+    public void addBytes(byte[] bytes, int offset, int length) {
       long next = remainder;
-      for (int index = offset; index < offset + byteCount; index++) {
+      for (int index = offset; index < offset + length; index++) {
         next = (next >>> Byte.SIZE) ^ TABLE[(int) (next ^ bytes[index]) & 0xFF];
       }
       remainder = next;
-      if (byteCount < 0) {
-        String actual =
-            Base64.getEncoder()
-                .encodeToString(ByteBuffer.allocate(Long.BYTES).putLong(~remainder).array());
-        if (!actual.equals(expected)) {
-          throw new IOException("the content has the CRC64NVME " + actual + ", not " + expected);
-        }
-      }
-      return byteCount;
     }
 
     @Override
-    public void close() throws IOException {
-      content.close();
+    public long[] getWords() {
+      return new long[] {~remainder};
     }
   }
 }

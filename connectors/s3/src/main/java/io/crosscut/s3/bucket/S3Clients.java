@@ -84,6 +84,7 @@ final class S3Clients {
                                 .addExecutionInterceptor(new ListingOrder())
                                 .addExecutionInterceptor(new ExcludedPrefixes())
                                 .addExecutionInterceptor(new Crc64NvmeValidation())
+                                .addExecutionInterceptor(new XxHashValidation())
                                 .addExecutionInterceptor(new RawHeaders.DefaultRemover()))
                     .build())
         .toList();
