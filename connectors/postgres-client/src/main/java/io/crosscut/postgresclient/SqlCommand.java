@@ -17,8 +17,9 @@ import org.postgresql.core.Parser;
  *     the prepared transaction; empty for other kinds
  * @param statements the parts of a command with several statements, without repetitions in a row;
  *     otherwise empty
+ * @param setupSql the text of a statement of the kinds SETUP and BEGIN; otherwise empty
  */
-record SqlCommand(Kind kind, String argument, List<SqlCommand> statements) {
+record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, String setupSql) {
   enum Kind {
     /** Reads or writes, and neither starts nor ends a transaction. */
     DATA,
@@ -58,6 +59,10 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements) {
           "commit|rollback|\\bcall\\b|\\bdo\\b(?!\\s+(?:nothing|update)\\b)",
           Pattern.CASE_INSENSITIVE);
 
+  /** The server refuses these after the transaction's first query, even if they change nothing. */
+  private static final Pattern UNREPEATABLE_SETUP =
+      Pattern.compile("deferrable|snapshot", Pattern.CASE_INSENSITIVE);
+
   /** The last part of a qualified name. */
   private static final Pattern CALLED_NAME =
       Pattern.compile(
@@ -72,7 +77,7 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements) {
   private static final int MAX_WORD_COUNT = 5;
 
   SqlCommand(Kind kind, String argument) {
-    this(kind, argument, List.of());
+    this(kind, argument, List.of(), "");
   }
 
   static SqlCommand parseSql(String sql) throws SQLException {
@@ -112,7 +117,7 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements) {
       index = Math.min(index, INNER_KINDS.indexOf(statement.kind));
     }
     return new SqlCommand(
-        index < 0 ? Kind.SCRIPT : INNER_KINDS.get(index), "", List.copyOf(statements));
+        index < 0 ? Kind.SCRIPT : INNER_KINDS.get(index), "", List.copyOf(statements), "");
   }
 
   void appendTo(List<SqlCommand> script) {
@@ -133,6 +138,25 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements) {
     return listStatements().stream().anyMatch(predicate);
   }
 
+  /**
+   * Returns the leading statements, up to the last one that would fail or have another effect after
+   * the transaction's first query.
+   */
+  List<SqlCommand> listStatementsBeforeSnapshot() {
+    List<SqlCommand> all = listStatements();
+    int endIndex = 0;
+    for (int index = 0; index < all.size(); index++) {
+      SqlCommand statement = all.get(index);
+      if (statement.takesSnapshot() || statement.endsTransaction()) {
+        break;
+      }
+      if (statement.isLock() || statement.setsCharacteristics()) {
+        endIndex = index + 1;
+      }
+    }
+    return all.subList(0, endIndex);
+  }
+
   /** This and the following methods apply to a single statement. */
   boolean takesSnapshot() {
     return kind == Kind.DATA || kind == Kind.PROCEDURE;
@@ -150,14 +174,32 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements) {
     return kind != Kind.BEGIN && !INNER_KINDS.contains(kind);
   }
 
+  boolean setsCharacteristics() {
+    return kind == Kind.BEGIN
+        || (!isLock() && setupSql.toLowerCase(Locale.ROOT).contains("transaction"));
+  }
+
+  /** Returns whether it can run before the transaction's first query, and again after it. */
+  boolean isRepeatableSetup() {
+    return !changesSavepoints() && (isLock() || !UNREPEATABLE_SETUP.matcher(setupSql).find());
+  }
+
+  private boolean isLock() {
+    return readWords(setupSql).indexOf("lock") == 0;
+  }
+
+  private static SqlCommand createSetup(Kind kind, String sql) {
+    return new SqlCommand(kind, "", List.of(), sql);
+  }
+
   private static SqlCommand parseStatement(String sql) {
     List<String> words = readWords(sql);
     String second = words.size() > 1 ? words.get(1) : "";
     String last = words.isEmpty() ? "" : unquoteWord(words.get(words.size() - 1));
     return switch (words.isEmpty() ? "" : words.get(0)) {
-      case "begin", "start" -> new SqlCommand(Kind.BEGIN, "");
-      case "lock", "reset", "show", "listen", "unlisten" -> SETUP;
-      case "set" -> second.equals("constraints") ? SNAPSHOTLESS : SETUP;
+      case "begin", "start" -> createSetup(Kind.BEGIN, sql);
+      case "lock", "reset", "show", "listen", "unlisten" -> createSetup(Kind.SETUP, sql);
+      case "set" -> second.equals("constraints") ? SNAPSHOTLESS : createSetup(Kind.SETUP, sql);
       // FETCH takes no snapshot either, but a cursor WITH HOLD has rows of an earlier transaction.
       case "notify", "checkpoint" -> SNAPSHOTLESS;
       case "savepoint" -> new SqlCommand(Kind.SAVEPOINT, last);

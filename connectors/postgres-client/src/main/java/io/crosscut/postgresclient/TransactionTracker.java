@@ -61,8 +61,10 @@ final class TransactionTracker {
       "pg_catalog.pg_current_xact_id_if_assigned()::pg_catalog.xid";
 
   private static final String NO_TRANSACTION_ID = "'0'::pg_catalog.xid";
+
+  /** Unlike a SELECT, it takes no snapshot. */
   private static final String FAILING_QUERY =
-      "SELECT 'crosscut: this transaction stays aborted after its error'::int";
+      "SHOW \"crosscut: this transaction stays aborted after its error\"";
 
   private final DriverSession session;
   private final WalIdentity identity;
@@ -124,7 +126,7 @@ final class TransactionTracker {
     Operation operation = execution.operation;
     TransactionState state = readState();
     if (command.kind() == Kind.SCRIPT) {
-      return runScript(command, operation);
+      return runScript(command, execution);
     }
     if (state == TransactionState.FAILED) {
       // Only a rollback can succeed, and the other commands' errors reveal nothing.
@@ -330,7 +332,8 @@ final class TransactionTracker {
   }
 
   /** Runs several statements, some of which control the transaction. */
-  private @Nullable Object runScript(SqlCommand script, Operation operation) throws SQLException {
+  private @Nullable Object runScript(SqlCommand script, Execution execution) throws SQLException {
+    Operation operation = execution.operation;
     List<SqlCommand> statements = script.listStatements();
     SqlCommand first = statements.get(0);
     TransactionState state = session.getTransactionState();
@@ -345,7 +348,8 @@ final class TransactionTracker {
             || (script.hasStatement(SqlCommand::takesSnapshot)
                 && (isAutoCommitting() || script.hasStatement(SqlCommand::endsTransaction)));
     String transactionIdSql = "COALESCE(" + CURRENT_TRANSACTION_ID + ", " + NO_TRANSACTION_ID + ")";
-    if (!canCommit) {
+    // If the token's query would take the snapshot too early, the commit counts as untracked.
+    if (!canCommit || !prepareForSnapshot(script, execution)) {
       return runAndRecord(script, null, operation);
     }
     if (state == TransactionState.FAILED) {
@@ -362,15 +366,43 @@ final class TransactionTracker {
       session.execute(FAILING_QUERY);
       return runAndRecord(script, StoredToken.createIfStored(write, reply), operation);
     }
-    if (state == TransactionState.OPEN
-        && !transaction.hasSnapshot()
-        && !first.takesSnapshot()
-        && !first.endsTransaction()
-        && !session.execute("SHOW transaction_isolation").getLastRow().get(0).startsWith("read ")) {
-      // The token's query would take the snapshot too early, so the commit counts as untracked.
-      return runAndRecord(script, null, operation);
-    }
     return runAfterToken(script, transactionIdSql, operation);
+  }
+
+  /**
+   * Runs the leading LOCK and SET TRANSACTION of {@code script}, which then repeats them. Returns
+   * false if a query of the wrapper would still change their effect.
+   */
+  private boolean prepareForSnapshot(SqlCommand script, Execution execution) throws SQLException {
+    TransactionState state = session.getTransactionState();
+    List<SqlCommand> setup = script.listStatementsBeforeSnapshot();
+    if (state == TransactionState.IDLE || transaction.hasSnapshot() || setup.isEmpty()) {
+      return true;
+    }
+    // After an error, only the driver's own call would clear a batch.
+    if (!execution.isBatch && setup.stream().allMatch(SqlCommand::isRepeatableSetup)) {
+      String[] texts =
+          setup.stream()
+              .map(SqlCommand::setupSql)
+              .filter(sql -> !sql.isEmpty())
+              .toArray(String[]::new);
+      execution
+          .canceler
+          .runCommit(session.getConnection(), () -> session.execute(texts))
+          .requireSuccess();
+      return true;
+    }
+    if (setup.stream().anyMatch(SqlCommand::setsCharacteristics)) {
+      return false;
+    }
+    String query = "SHOW transaction_isolation";
+    if (state == TransactionState.OPEN) {
+      return session.execute(query).getLastRow().get(0).startsWith("read ");
+    }
+    DriverSession.Reply reply =
+        session.execute(formatRewind(Optional.of(setup.get(0).argument())), query);
+    session.execute(FAILING_QUERY);
+    return reply.getException() == null && reply.getLastRow().get(0).startsWith("read ");
   }
 
   /** Stores the token in a round trip of its own, for an operation that commits by itself. */

@@ -138,6 +138,29 @@ class DriverEquivalenceTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", "ROLLBACK TO s;"})
+  void committingScriptReadsTheCommitThatItsLockWaitsFor(String rollback) throws Exception {
+    try (Connection connection = createWrappedDataSource().getConnection();
+        Connection blocker = primary.createDataSource(APPLICATION_USER).getConnection()) {
+      blocker.setAutoCommit(false);
+      runSql(blocker, "UPDATE account SET balance = 90");
+      runSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s");
+      if (!rollback.isEmpty()) {
+        assertThatThrownBy(() -> runSql(connection, "LOCK account NOWAIT"))
+            .isInstanceOf(SQLException.class);
+      }
+      String script = rollback + "LOCK account; SELECT balance FROM account; COMMIT";
+      FutureTask<List<String>> read = new FutureTask<>(() -> runSql(connection, script));
+      new Thread(read).start();
+
+      waitForLockWait();
+      blocker.commit();
+
+      assertThat(read.get()).contains("90");
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "SET CONSTRAINTS ALL DEFERRED",

@@ -194,6 +194,17 @@ class TrackingDataSourceTest {
     assertHasSeen(commitLsn);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"LOCK payment", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"})
+  void scriptThatStartsBeforeTheSnapshotFollowsItsToken(String setup) throws SQLException {
+    executeSql("BEGIN ISOLATION LEVEL REPEATABLE READ");
+
+    executeSql(setup + "; INSERT INTO payment VALUES (1); COMMIT");
+
+    assertThat(readEvents().getFirst().token)
+        .isEqualTo(DependencyToken.createToken(List.of(RECEIPT)));
+  }
+
   @Test
   void commitAfterARollbackInOneStringStoresTheToken() throws SQLException {
     executeSql("BEGIN", "INSERT INTO payment VALUES (1)", "SAVEPOINT s");
