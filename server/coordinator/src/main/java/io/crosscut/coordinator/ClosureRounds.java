@@ -7,6 +7,7 @@ import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.externalclient.StreamIds;
+import io.crosscut.protocol.CutTrace;
 import io.crosscut.protocol.marker.ClosedMarker;
 import io.crosscut.protocol.message.ClosureProtocol;
 import io.crosscut.protocol.message.ClosureProtocol.ExtendMarker;
@@ -130,6 +131,7 @@ final class ClosureRounds {
     this.hasAllSources = hasAllSources;
     this.deferred = deferred;
     for (Participant participant : participants) {
+      traceStage(CutTrace.Stage.STARTED, participant);
       if (participant.join.observesEnds()) {
         participant.isAwaited = true;
         participant.member.sendRequest(
@@ -150,6 +152,7 @@ final class ClosureRounds {
     isObserving = false;
     for (Participant participant : participants) {
       participant.isAwaited = true;
+      traceStage(CutTrace.Stage.OBSERVED, participant);
       ClosedMarker committed = participant.committed;
       participant.member.sendRequest(
           closureId,
@@ -248,6 +251,7 @@ final class ClosureRounds {
       participants.getFirst().unknownDependencyCount++;
     }
     for (Participant participant : participants) {
+      traceStage(CutTrace.Stage.CLOSED, participant);
       MarkerProposal proposal = participant.getProposal();
       markersBySource.put(
           participant.source.getName(),
@@ -265,11 +269,16 @@ final class ClosureRounds {
         lastEpoch, markersBySource, shippedEpochsBySource, hasAllSources ? null : deferred);
   }
 
+  private void traceStage(CutTrace.Stage stage, Participant participant) {
+    CutTrace.recordStage(stage, participant.source.getName(), lastEpoch);
+  }
+
   private void readProposal(Participant participant) {
     MarkerProposal proposal = participant.member.takeProposal(closureId);
     if (proposal != null && participant.isAwaited && proposal.marker().epoch() == lastEpoch) {
       participant.isAwaited = false;
       participant.proposal = proposal;
+      traceStage(CutTrace.Stage.REPLIED, participant);
       participant.unroutedDependencies =
           DependencyToken.decodeBytes(proposal.dependencies()).dependencies();
       for (long id : proposal.streamIds()) {

@@ -26,7 +26,15 @@ public final class CutTrace {
     PROPOSED,
     /** An agent has the announcement of the next epoch. */
     ANNOUNCED,
-    /** Its marker is durable. */
+    /** The leader starts the closure of an external source's marker. */
+    STARTED,
+    /** It has all observed ends, and asks for the proposals. */
+    OBSERVED,
+    /** It has a reply of the agent. There is one in each round. */
+    REPLIED,
+    /** No dependency is left, and it proposes the markers to its followers. */
+    CLOSED,
+    /** The agent's marker is durable. */
     JOURNALED,
     /** It has read and compressed the whole delta. */
     ENCODED,

@@ -5,6 +5,10 @@ import io.crosscut.protocol.CutTrace.Stage;
 /** The time from one stage of a source's delta to the next. */
 public enum CutPhase {
   ANNOUNCE(Stage.ANNOUNCED, 1, "waiting for the coordinators"),
+  QUEUE(Stage.STARTED, 1, "waiting for the previous closure"),
+  OBSERVE(Stage.OBSERVED, 1, "waiting for the servers"),
+  PROPOSE(Stage.REPLIED, 1, "waiting for the server, and computing"),
+  EXTEND(Stage.CLOSED, 1, "waiting for the other sources, then further rounds"),
   JOURNAL(Stage.JOURNALED, 1, "disk"),
   ENCODE(Stage.ENCODED, 1, "computing"),
   CROSS_LINK(Stage.RECEIVED, 1, "sending"),
@@ -23,5 +27,10 @@ public enum CutPhase {
     this.lastStage = lastStage;
     this.nodeCount = nodeCount;
     this.activity = activity;
+  }
+
+  /** Returns whether only external sources have this phase. */
+  boolean isClosurePhase() {
+    return this == QUEUE || this == OBSERVE || this == PROPOSE || this == EXTEND;
   }
 }

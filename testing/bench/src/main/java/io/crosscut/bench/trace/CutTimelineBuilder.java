@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 public final class CutTimelineBuilder {
   private static final double SLOW_CUT_SHARE = 0.05;
   private static final int MAX_STRAGGLER_COUNT = 10;
-  private static final List<CutPhase> PHASES = List.of(CutPhase.values());
 
   private record SeriesKey(Stage stage, String source) {}
 
@@ -36,13 +35,13 @@ public final class CutTimelineBuilder {
   private record PhaseEnd(String node, double ms) {}
 
   /** The end of each phase of one source's delta. */
-  private record DeltaTimes(String source, List<PhaseEnd> ends) {
+  private record DeltaTimes(String source, List<CutPhase> phases, List<PhaseEnd> ends) {
     PhaseEnd getEnd(CutPhase phase) {
-      return ends.get(PHASES.indexOf(phase));
+      return ends.get(phases.indexOf(phase));
     }
 
     double getDurationMs(CutPhase phase) {
-      int index = PHASES.indexOf(phase);
+      int index = phases.indexOf(phase);
       return ends.get(index).ms() - (index == 0 ? 0 : ends.get(index - 1).ms());
     }
   }
@@ -51,6 +50,7 @@ public final class CutTimelineBuilder {
 
   private final Map<SeriesKey, List<Series>> series = new HashMap<>();
   private final SortedSet<String> sources = new TreeSet<>();
+  private final List<CutPhase> phases;
 
   /** The deltas of each cut, in the order in which they were stored. */
   private final List<List<DeltaTimes>> cuts = new ArrayList<>();
@@ -68,6 +68,11 @@ public final class CutTimelineBuilder {
                               .add(new Series(trace.node(), nanosByEpoch))));
       sources.addAll(trace.nanos().getOrDefault(Stage.STORED, Map.of()).keySet());
     }
+    boolean hasClosures = series.keySet().stream().anyMatch(key -> key.stage() == Stage.CLOSED);
+    phases =
+        Stream.of(CutPhase.values())
+            .filter(phase -> hasClosures || !phase.isClosurePhase())
+            .toList();
   }
 
   /** Covers the saved cuts that were proposed in the interval, and is empty if there are none. */
@@ -89,7 +94,7 @@ public final class CutTimelineBuilder {
         : Optional.of(
             new CutTimeline(
                 builder.cuts.size(),
-                PHASES.stream().map(builder::summarizePhase).toList(),
+                builder.phases.stream().map(builder::summarizePhase).toList(),
                 builder.findStragglers()));
   }
 
@@ -104,11 +109,12 @@ public final class CutTimelineBuilder {
                 source ->
                     new DeltaTimes(
                         source,
-                        PHASES.stream()
+                        phases,
+                        phases.stream()
                             .flatMap(
                                 phase -> findEnd(phase, source, epoch, proposedAtNanos).stream())
                             .toList()))
-            .filter(delta -> delta.ends().size() == PHASES.size())
+            .filter(delta -> delta.ends().size() == phases.size())
             .sorted(comparingDouble(delta -> delta.getEnd(CutPhase.STORE).ms()))
             .toList();
     if (!deltas.isEmpty()) {
@@ -117,9 +123,8 @@ public final class CutTimelineBuilder {
   }
 
   private Optional<PhaseEnd> findEnd(CutPhase phase, String source, long epoch, long startNanos) {
-    // One announcement, sync of markers or watermark covers all earlier cuts.
-    boolean isCumulative =
-        phase == CutPhase.ANNOUNCE || phase == CutPhase.JOURNAL || phase == CutPhase.SAVE;
+    // One announcement, closure, sync of markers or watermark covers all earlier cuts.
+    boolean isCumulative = phase.compareTo(CutPhase.JOURNAL) <= 0 || phase == CutPhase.SAVE;
     return streamSeries(phase.lastStage, phase == CutPhase.SAVE ? "" : source)
         .flatMap(
             own ->
@@ -162,7 +167,7 @@ public final class CutTimelineBuilder {
 
   private List<CutTimeline.Straggler> findStragglers() {
     Map<CutPhase, Double> medianMs = new LinkedHashMap<>();
-    for (CutPhase phase : PHASES) {
+    for (CutPhase phase : phases) {
       medianMs.put(
           phase,
           computeQuantile(

@@ -45,6 +45,29 @@ class CutTimelineBuilderTest {
     assertThat(CutTimelineBuilder.buildTimeline(traces, 0, 1)).isEmpty();
   }
 
+  @Test
+  void addsThePhasesOfAClosureToAllCutsThatItCovers() throws IOException {
+    for (long epoch = 2; epoch <= CUT_COUNT; epoch += 2) {
+      for (String source : List.of("database", "queue")) {
+        appendEvent("leader", Stage.STARTED, source, epoch, 2);
+        appendEvent("leader", Stage.OBSERVED, source, epoch, 2);
+        appendEvent("leader", Stage.REPLIED, source, epoch, 2);
+        appendEvent("leader", Stage.REPLIED, source, epoch, 3);
+        appendEvent("leader", Stage.CLOSED, source, epoch, 3);
+      }
+    }
+
+    CutTimeline timeline =
+        CutTimelineBuilder.buildTimeline(createTraces(), 0, Long.MAX_VALUE).orElseThrow();
+
+    assertThat(timeline.cutCount()).isEqualTo(CUT_COUNT);
+    assertThat(timeline.phases())
+        .extracting(CutTimeline.Phase::phase)
+        .containsExactly(CutPhase.values());
+    assertThat(timeline.phases().get(3).lastMs()).isEqualTo(new Quantiles(2, 102));
+    assertThat(timeline.phases().get(4).lastMs()).isEqualTo(new Quantiles(3, 103));
+  }
+
   /** The third standby is always late, and the second stores one delta 30 ms late. */
   private List<NodeTrace> createTraces() throws IOException {
     for (long epoch = 1; epoch <= CUT_COUNT; epoch++) {
