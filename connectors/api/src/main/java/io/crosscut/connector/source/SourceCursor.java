@@ -3,6 +3,7 @@ package io.crosscut.connector.source;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads committed records, each stream's in order. Both methods continue from the same position.
@@ -20,6 +21,23 @@ public interface SourceCursor {
    * @return whether the cursor has reached the marker
    */
   boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException;
+
+  /** Returns whether this cursor could read further ahead after {@link #addLaterMarker}. */
+  default boolean needsLaterMarker() {
+    return false;
+  }
+
+  /**
+   * Announces a marker of {@link #readToMarker}, so that a backlog of small deltas need not cost a
+   * round trip for each. Markers are announced in order, each at most once. The first can be the
+   * one that the cursor is reading towards.
+   */
+  default void addLaterMarker(Marker marker) throws IOException {}
+
+  /** Optional. The agent calls it once before the first read, and closes the result. */
+  default @Nullable BlobSpool openBlobSpool() {
+    return null;
+  }
 
   /**
    * Returns whether this cursor passes every dependency of every record to {@link

@@ -2,6 +2,7 @@ package io.crosscut.connector.source;
 
 import java.io.Closeable;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a source at one published log position. Its blobs stay readable through {@link
@@ -27,6 +28,11 @@ public interface SourceSnapshot extends Closeable {
    * @throws SourceDamagedException if the state fails the service's checksums
    */
   boolean readRecords(int maxBytes, RecordSink sink) throws IOException;
+
+  /** See {@link SourceCursor#openBlobSpool}. */
+  default @Nullable BlobSpool openBlobSpool() {
+    return null;
+  }
 
   /**
    * Optional: keeps this snapshot and its blobs for {@link Source#reopenSnapshot} if the process

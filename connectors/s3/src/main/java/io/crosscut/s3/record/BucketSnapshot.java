@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.crosscut.connector.source.BlobSpool;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceSnapshot;
@@ -53,7 +54,9 @@ public final class BucketSnapshot implements SourceSnapshot {
     this.listing = listing;
     this.comparison = comparison;
     this.marker = marker;
-    fetcher = new RecordFetcher(bucket, new ValueCache(), Retries.RESTART_DURATION);
+    fetcher =
+        new RecordFetcher(
+            bucket, new ValueCache(), Retries.RESTART_DURATION, SpoolSpace.createDefault());
     blobIdPrefix = ~generation;
     blobFile =
         FileChannel.open(Files.createTempFile("crosscut-s3", null), READ, WRITE, DELETE_ON_CLOSE);
@@ -90,8 +93,13 @@ public final class BucketSnapshot implements SourceSnapshot {
   }
 
   @Override
+  public BlobSpool openBlobSpool() {
+    return fetcher.openSpool();
+  }
+
+  @Override
   public void close() throws IOException {
-    fetcher.cancelFetches();
+    fetcher.close();
     blobFile.close();
   }
 

@@ -1,5 +1,6 @@
 package io.crosscut.s3.record;
 
+import io.crosscut.connector.source.BlobSpool;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
@@ -18,11 +19,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the records of the nodes between markers. */
 public final class RecordCursor implements SourceCursor {
+  /** Bounds the agent's memory for the markers of a backlog of empty deltas. */
+  private static final int MAX_PLANNED_DELTA_COUNT = 1024;
+
+  private static final class PlannedDelta {
+    final long epoch;
+
+    /** The nodes that have not been passed to the fetcher. */
+    final Deque<Link> path;
+
+    /** Those that the fetcher has. */
+    int pendingRecordCount;
+
+    PlannedDelta(long epoch, Deque<Link> path) {
+      this.epoch = epoch;
+      this.path = path;
+    }
+  }
+
   private final MarkerLog markers;
   private final RecordFetcher fetcher;
 
-  /** The nodes that follow {@code node}, up to {@code plannedNode}. */
-  private final Deque<Link> path = new ArrayDeque<>();
+  /** From the one that is being read, up to {@code plannedNode}. */
+  private final Deque<PlannedDelta> deltas = new ArrayDeque<>();
+
+  /** The last of {@code deltas}, of which the fetcher lacks entries. */
+  private final Deque<PlannedDelta> unfetchedDeltas = new ArrayDeque<>();
 
   private Link plannedNode;
   private @Nullable MarkerNode node;
@@ -30,8 +52,12 @@ public final class RecordCursor implements SourceCursor {
   private int entryIndex;
 
   public RecordCursor(SourceConnection connection, Link start) {
+    this(connection, start, SpoolSpace.createDefault());
+  }
+
+  public RecordCursor(SourceConnection connection, Link start, SpoolSpace spool) {
     markers = connection.markers();
-    fetcher = new RecordFetcher(connection.bucket(), connection.values(), Duration.ZERO);
+    fetcher = new RecordFetcher(connection.bucket(), connection.values(), Duration.ZERO, spool);
     plannedNode = start;
   }
 
@@ -41,35 +67,62 @@ public final class RecordCursor implements SourceCursor {
 
   @Override
   public boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException {
-    Link target = S3Position.fromMarker(marker).node();
-    path.addAll(markers.findPath(plannedNode, target));
-    plannedNode = target;
-    startFetches();
-    for (long byteCount = 0; byteCount < maxBytes && !fetcher.isEmpty(); startFetches()) {
-      int recordBytes = fetcher.emitRecord(sink);
+    addLaterMarker(marker);
+    PlannedDelta delta = deltas.getFirst();
+    if (delta.epoch != marker.epoch()) {
+      throw new IOException(
+          "the cursor must reach marker %d before marker %d"
+              .formatted(delta.epoch, marker.epoch()));
+    }
+    for (long byteCount = 0; delta.pendingRecordCount > 0; startFetches()) {
+      int recordBytes = byteCount < maxBytes ? fetcher.emitRecord(sink) : 0;
       if (recordBytes == 0) {
         return false;
       }
       byteCount += recordBytes;
+      delta.pendingRecordCount--;
     }
-    return fetcher.isEmpty();
+    deltas.removeFirst();
+    return true;
+  }
+
+  @Override
+  public boolean needsLaterMarker() {
+    return fetcher.hasCapacity() && deltas.size() < MAX_PLANNED_DELTA_COUNT;
+  }
+
+  @Override
+  public void addLaterMarker(Marker marker) throws IOException {
+    if (deltas.isEmpty() || marker.epoch() > deltas.getLast().epoch) {
+      Link target = S3Position.fromMarker(marker).node();
+      deltas.add(new PlannedDelta(marker.epoch(), markers.findPath(plannedNode, target)));
+      unfetchedDeltas.add(deltas.getLast());
+      plannedNode = target;
+    }
+    startFetches();
+  }
+
+  @Override
+  public BlobSpool openBlobSpool() {
+    return fetcher.openSpool();
   }
 
   private void startFetches() throws IOException {
-    while (fetcher.hasCapacity()) {
+    while (fetcher.hasCapacity() && !unfetchedDeltas.isEmpty()) {
+      PlannedDelta delta = unfetchedDeltas.getFirst();
       if (node != null && entryIndex < node.entries().size()) {
         Entry entry = node.entries().get(entryIndex);
         if (!entry.isSuperseded()) {
           UUID blobId = BlobStore.createEntryId(node, nodeOffset, entryIndex);
           fetcher.startFetch(entry.version(), blobId);
+          delta.pendingRecordCount++;
         }
         entryIndex++;
-      } else if (path.isEmpty()) {
-        return;
+      } else if (delta.path.isEmpty()) {
+        unfetchedDeltas.removeFirst();
       } else {
-        Link link = path.removeFirst();
-        node = markers.readNode(link);
-        nodeOffset = link.offset();
+        node = markers.readNode(delta.path.getFirst());
+        nodeOffset = delta.path.removeFirst().offset();
         entryIndex = 0;
       }
     }

@@ -2,114 +2,237 @@ package io.crosscut.s3.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.BlobSpool;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.platform.codec.ByteWriter;
-import io.crosscut.platform.codec.Hashes;
 import io.crosscut.s3.bucket.Bucket;
 import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.bucket.Retries;
 import io.crosscut.s3.bucket.ValueCache;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns versions into records, in order, and downloads several at a time. A record has one
- * mutation, whose key is the object's, and whose value is its header followed by its content.
+ * Turns versions into records, in order. A record has one mutation, whose key is the object's, and
+ * whose value is its header followed by its content. The downloads run ahead of the caller, and
+ * each that ends starts the next, so none waits for the source thread. One thread adds versions and
+ * emits records. Measurements: journal/large-objects-and-backlogs.md.
  */
-final class RecordFetcher {
-  private static final int MAX_PENDING_COUNT = 16;
+final class RecordFetcher implements BlobSpool {
+  /** Large enough to find the next blobs among small objects. */
+  private static final int MAX_PENDING_COUNT = 4096;
+
+  private static final int MAX_VALUE_DOWNLOAD_COUNT = 32;
+  private static final int MAX_BLOB_DOWNLOAD_COUNT = 4;
+
+  /** For the inline values that are being downloaded, or wait to be emitted. */
+  private static final long MAX_VALUE_BYTES = 16 << 20;
 
   /** The rounds of a closure run on the waiting thread. */
-  private static final Duration MAX_WAIT = Duration.ofMillis(10);
+  private static final Duration MAX_WAIT = Duration.ofMillis(2);
+
+  private record Fetch(ObjectVersion version, UUID blobId, CompletableFuture<ByteWriter> record) {}
 
   private final Bucket bucket;
   private final ValueCache values;
   private final Duration retryDuration;
-  private final Deque<Future<ByteWriter>> pendingRecords = new ArrayDeque<>();
+  private final SpoolSpace spool;
+  private final Deque<Fetch> pendingFetches = new ArrayDeque<>();
 
-  RecordFetcher(Bucket bucket, ValueCache values, Duration retryDuration) {
+  // The monitor guards these fields and the spool.
+  private final Deque<Fetch> unstartedValues = new ArrayDeque<>();
+  private final Deque<Fetch> unstartedBlobs = new ArrayDeque<>();
+  private final Set<Thread> valueDownloads = new HashSet<>();
+  private final Set<Thread> blobDownloads = new HashSet<>();
+  private long valueBytes;
+  private boolean isSpoolOpen;
+  private boolean isClosed;
+
+  RecordFetcher(Bucket bucket, ValueCache values, Duration retryDuration, SpoolSpace spool) {
     this.values = values;
     this.bucket = bucket;
     this.retryDuration = retryDuration;
+    this.spool = spool;
   }
 
   static boolean isBlob(ObjectVersion version) {
-    return version.size() > Bucket.MAX_INLINE_BYTES;
+    return !version.isDeleteMarker() && version.size() > Bucket.MAX_INLINE_BYTES;
+  }
+
+  /** Keeps each later blob until it is released. */
+  synchronized BlobSpool openSpool() {
+    isSpoolOpen = true;
+    return this;
   }
 
   boolean hasCapacity() {
-    return pendingRecords.size() < MAX_PENDING_COUNT;
+    return pendingFetches.size() < MAX_PENDING_COUNT;
   }
 
   boolean isEmpty() {
-    return pendingRecords.isEmpty();
+    return pendingFetches.isEmpty();
   }
 
   /** Uses {@code blobId} only if {@link #isBlob}. */
-  void startFetch(ObjectVersion version, UUID blobId) {
-    Optional<byte[]> value = values.takeValue(version);
-    if (value.isPresent()) {
-      pendingRecords.add(CompletableFuture.completedFuture(encodePut(version, value.get())));
-      return;
-    }
-    FutureTask<ByteWriter> task =
-        new FutureTask<>(() -> Retries.retryFor(retryDuration, () -> fetchRecord(version, blobId)));
-    Thread.ofVirtual().name("s3-fetch").start(task);
-    pendingRecords.add(task);
+  synchronized void startFetch(ObjectVersion version, UUID blobId) {
+    Fetch fetch = new Fetch(version, blobId, new CompletableFuture<>());
+    pendingFetches.add(fetch);
+    (isBlob(version) ? unstartedBlobs : unstartedValues).add(fetch);
+    startDownloads();
   }
 
   /** Passes the oldest record to {@code sink}, and returns its size; 0 if it is not ready soon. */
   int emitRecord(RecordSink sink) throws IOException {
+    Fetch fetch = pendingFetches.getFirst();
     ByteWriter record;
     try {
-      record = pendingRecords.getFirst().get(MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+      record = fetch.record.get(MAX_WAIT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException e) {
       return 0;
     } catch (ExecutionException e) {
-      cancelFetches();
+      close();
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for an object");
     }
-    var _ = pendingRecords.removeFirst();
+    var _ = pendingFetches.removeFirst();
+    if (!isBlob(fetch.version)) {
+      releaseValue(fetch.version);
+    }
     sink.acceptRecord(0, record.getArray(), 0, record.getSize());
     return record.getSize();
   }
 
-  void cancelFetches() {
-    pendingRecords.forEach(record -> record.cancel(true));
+  @Override
+  public boolean containsBlob(UUID blobId) {
+    return findBlob(blobId) != null;
   }
 
-  private ByteWriter fetchRecord(ObjectVersion version, UUID blobId) throws IOException {
-    if (!version.isDeleteMarker() && !isBlob(version)) {
-      return encodePut(version, bucket.readValue(version));
+  @Override
+  public boolean readChunk(UUID blobId, int chunkIndex, ByteBuffer destination) {
+    SpooledBlob blob = findBlob(blobId);
+    return blob != null && blob.readChunk(chunkIndex, destination);
+  }
+
+  @Override
+  public synchronized void releaseBlob(UUID blobId) {
+    spool.removeBlob(blobId);
+    startDownloads();
+  }
+
+  /** A record that is not ready now never is. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    valueDownloads.forEach(Thread::interrupt);
+    blobDownloads.forEach(Thread::interrupt);
+    spool.removeAllBlobs();
+  }
+
+  private synchronized @Nullable SpooledBlob findBlob(UUID blobId) {
+    return spool.findBlob(blobId);
+  }
+
+  private synchronized void releaseValue(ObjectVersion version) {
+    valueBytes -= version.size();
+    startDownloads();
+  }
+
+  private void startDownloads() {
+    while (!isClosed
+        && !unstartedValues.isEmpty()
+        && valueDownloads.size() < MAX_VALUE_DOWNLOAD_COUNT
+        && valueBytes < MAX_VALUE_BYTES) {
+      startValue(unstartedValues.removeFirst());
     }
-    ByteWriter record = new ByteWriter();
-    ByteBuffer key = UTF_8.encode(version.key());
+    while (!isClosed
+        && !unstartedBlobs.isEmpty()
+        && blobDownloads.size() < MAX_BLOB_DOWNLOAD_COUNT) {
+      Fetch fetch = unstartedBlobs.getFirst();
+      SpooledBlob blob =
+          isSpoolOpen
+              ? spool.tryAddBlob(bucket, fetch.version, fetch.blobId)
+              : new SpooledBlob(bucket, fetch.version, null);
+      if (blob == null) {
+        return;
+      }
+      unstartedBlobs.removeFirst();
+      // Hashing and writing would occupy the carrier threads, which the closures' requests need.
+      startDownload(
+          Thread.ofPlatform().daemon(), blobDownloads, fetch, () -> encodeBlob(fetch, blob));
+    }
+  }
+
+  private void startValue(Fetch fetch) {
+    ObjectVersion version = fetch.version;
+    valueBytes += version.size();
     if (version.isDeleteMarker()) {
-      new MutationWriter(record).delete(key);
-    } else {
-      new MutationWriter(record).putBlob(key, hashBlob(version, blobId));
+      ByteWriter record = new ByteWriter();
+      new MutationWriter(record).delete(UTF_8.encode(version.key()));
+      fetch.record.complete(record);
+      return;
     }
+    Optional<byte[]> value = values.takeValue(version);
+    if (value.isPresent()) {
+      fetch.record.complete(encodePut(version, value.get()));
+    } else {
+      startDownload(
+          Thread.ofVirtual(),
+          valueDownloads,
+          fetch,
+          () -> encodePut(version, bucket.readValue(version)));
+    }
+  }
+
+  private void startDownload(
+      Thread.Builder builder,
+      Set<Thread> downloads,
+      Fetch fetch,
+      Retries.Attempt<ByteWriter> download) {
+    downloads.add(builder.name("s3-fetch").start(() -> runDownload(downloads, fetch, download)));
+  }
+
+  private void runDownload(
+      Set<Thread> downloads, Fetch fetch, Retries.Attempt<ByteWriter> download) {
+    try {
+      fetch.record.complete(Retries.retryFor(retryDuration, download));
+    } catch (IOException | RuntimeException | Error e) {
+      failFetch(fetch, e);
+    }
+    finishDownload(downloads);
+  }
+
+  /** A cancelled download is no failure of the source. */
+  private synchronized void failFetch(Fetch fetch, Throwable cause) {
+    if (!isClosed) {
+      fetch.record.completeExceptionally(cause);
+    }
+  }
+
+  private synchronized void finishDownload(Set<Thread> downloads) {
+    downloads.remove(Thread.currentThread());
+    startDownloads();
+  }
+
+  private static ByteWriter encodeBlob(Fetch fetch, SpooledBlob blob) throws IOException {
+    ByteWriter record = new ByteWriter();
+    new MutationWriter(record)
+        .putBlob(UTF_8.encode(fetch.version.key()), blob.downloadContent(fetch.blobId));
     return record;
   }
 
@@ -117,27 +240,5 @@ final class RecordFetcher {
     ByteWriter record = new ByteWriter();
     new MutationWriter(record).put(UTF_8.encode(version.key()), ByteBuffer.wrap(value));
     return record;
-  }
-
-  private BlobReference hashBlob(ObjectVersion version, UUID blobId) throws IOException {
-    return bucket.readObject(
-        version,
-        0,
-        version.size(),
-        (header, content) -> {
-          byte[] prefix = header.encodeHeader();
-          MessageDigest sha256 = Hashes.createSha256();
-          sha256.update(prefix);
-          requireSize(
-              version,
-              content.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), sha256)));
-          return new BlobReference(blobId, prefix.length + version.size(), sha256.digest());
-        });
-  }
-
-  private static void requireSize(ObjectVersion version, long byteCount) throws EOFException {
-    if (byteCount != version.size()) {
-      throw new EOFException("the reply ends after " + byteCount + " bytes of " + version.size());
-    }
   }
 }

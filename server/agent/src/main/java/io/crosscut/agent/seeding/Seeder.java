@@ -66,6 +66,7 @@ public final class Seeder implements StandbyLink.Listener {
             context,
             base,
             reader::takeBatch,
+            snapshot.openBlobSpool(),
             sender.getWindow(),
             this::getWindowLimit,
             1,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.connector.source.BlobReference;
+import io.crosscut.connector.source.BlobSpool;
 import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.StagedUploads;
 import io.crosscut.connector.source.UploadListing;
@@ -84,6 +85,20 @@ final class BlobReader {
       hashPass = null;
       return new Result(List.of(), e.getMessage());
     }
+  }
+
+  /** Returns no frame if {@code spool} lacks a chunk. It may run on any thread. */
+  List<Frame> readSpooledChunks(BlobSpool spool, BlobExtent blob, List<Integer> indexes) {
+    byte[] buffer = new byte[BlobSpool.CHUNK_BYTES];
+    List<Frame> frames = new ArrayList<>();
+    for (int index : indexes) {
+      int length = blob.getChunkBytes(index);
+      if (!spool.readChunk(blob.id(), index, ByteBuffer.wrap(buffer, 0, length))) {
+        return List.of();
+      }
+      frames.add(Frames.encode(sequence, blob.getFrameSet(), index, buffer, length));
+    }
+    return frames;
   }
 
   /**

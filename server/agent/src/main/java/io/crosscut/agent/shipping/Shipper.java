@@ -299,6 +299,7 @@ final class Shipper implements StandbyLink.Listener {
                     context,
                     sequence,
                     reader::readBatch,
+                    reader.getBlobSpool(),
                     sender.getWindow(),
                     this::getWindowLimit,
                     firstEpoch,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.agent.source.SourceAccess;
 import io.crosscut.agent.source.SourceContext;
+import io.crosscut.connector.source.BlobSpool;
 import io.crosscut.platform.Worker;
 import io.crosscut.protocol.frame.BlobExtent;
 import io.crosscut.protocol.frame.SequenceId;
@@ -20,6 +21,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves deltas from the source into the send window in epoch order, and unfinished uploads when
@@ -27,6 +29,12 @@ import java.util.stream.IntStream;
  */
 public final class ShippingSession {
   private static final int MAX_TRANSFERS_BEFORE_READ_AHEAD = 4;
+
+  /**
+   * A read of a source with a spool waits for the closure rounds, and starts the next downloads.
+   */
+  private static final int MAX_TRANSFERS_BEFORE_SPOOLING = 24;
+
   private static final int POLLS_PER_UPLOAD_LISTING = 3;
 
   /** Bounds the work of one poll, however many blobs a delta has. */
@@ -39,6 +47,7 @@ public final class ShippingSession {
 
   private final SourceAccess access;
   private final Worker.Task<TransferBatch> recordReader;
+  private final @Nullable BlobSpool blobSpool;
   private final BlobReader blobReader;
   private final DamagedBlobs damagedBlobs;
   private final SendWindow window;
@@ -58,17 +67,22 @@ public final class ShippingSession {
   private boolean recordsDue = true;
   private boolean uploadsDue;
   private boolean reading;
+
+  /** For the first of {@link #transfers}. It can overlap a read of records, which only appends. */
+  private boolean readingSpool;
+
   private boolean closed;
 
   /**
    * {@code windowLimit} gives the window's size in bytes for an epoch; 0 stands for uploads. {@code
    * restartListener} must replace the session, because {@code recordReader} has failed after an
-   * unknown number of records.
+   * unknown number of records. The session closes {@code blobSpool}.
    */
   public ShippingSession(
       SourceContext context,
       SequenceId sequence,
       Worker.Task<TransferBatch> recordReader,
+      @Nullable BlobSpool blobSpool,
       SendWindow window,
       LongUnaryOperator windowLimit,
       long firstEpoch,
@@ -76,6 +90,7 @@ public final class ShippingSession {
       Runnable restartListener) {
     access = context.access();
     this.recordReader = recordReader;
+    this.blobSpool = blobSpool;
     this.failureListener = failureListener;
     this.restartListener = restartListener;
     blobReader = new BlobReader(sequence, context.source());
@@ -97,7 +112,7 @@ public final class ShippingSession {
 
   /** Returns whether the source thread is reading or compressing for this session. */
   boolean isReading() {
-    return reading;
+    return reading || readingSpool;
   }
 
   public DamagedBlobs getDamagedBlobs() {
@@ -113,22 +128,24 @@ public final class ShippingSession {
   }
 
   void fillWindow() {
-    if (!reading) {
+    if (!reading && !readingSpool) {
       // First, because the window may be closed to later epochs, as after a move.
       damagedBlobs.runTimers(transfers::addFirst);
     }
 
     while (hasWork() && window.hasCapacity(windowLimit.applyAsLong(getSendingEpoch()))) {
       Transfer next = transfers.peekFirst();
-      if (next instanceof FrameTransfer(long epoch, Frame frame)) {
+      if (readingSpool) {
+        return;
+      } else if (next instanceof FrameTransfer(long epoch, Frame frame)) {
         // The source thread compresses the next batch while this thread encrypts and sends.
-        if (!reading && areRecordsDue() && transfers.size() <= MAX_TRANSFERS_BEFORE_READ_AHEAD) {
+        if (!reading && areRecordsDue() && transfers.size() <= getReadAheadThreshold()) {
           readRecords();
         }
         transfers.removeFirst();
         window.addFrame(epoch, frame);
         contentBytes += frame.contentBytes();
-      } else if (reading) {
+      } else if (reading && !isSpooled(next)) {
         return;
       } else if (next instanceof BlobTransfer blob) {
         readChunks(blob);
@@ -145,6 +162,9 @@ public final class ShippingSession {
   void close() {
     closed = true;
     damagedBlobs.close();
+    if (blobSpool != null) {
+      blobSpool.close();
+    }
   }
 
   /** A node that trims its log discards an upload's chunks until it has the delta's manifest. */
@@ -155,6 +175,7 @@ public final class ShippingSession {
         continue;
       }
       if (!reading
+          && !readingSpool
           && sent.epoch() <= getSendingEpoch()
           && windowLimit.applyAsLong(sent.epoch()) > 0
           && listNeededChunks(sent).findAny().isPresent()) {
@@ -169,6 +190,16 @@ public final class ShippingSession {
     BlobExtent blob = transfer.getExtent();
     return IntStream.range(transfer.firstIndex(), blob.getChunkCount())
         .filter(index -> window.needsFrame(transfer.epoch(), blob.getFrameSet(), index));
+  }
+
+  private int getReadAheadThreshold() {
+    return blobSpool == null ? MAX_TRANSFERS_BEFORE_READ_AHEAD : MAX_TRANSFERS_BEFORE_SPOOLING;
+  }
+
+  private boolean isSpooled(@Nullable Transfer transfer) {
+    return blobSpool != null
+        && transfer instanceof BlobTransfer blob
+        && blobSpool.containsBlob(blob.getExtent().id());
   }
 
   private boolean areRecordsDue() {
@@ -203,6 +234,13 @@ public final class ShippingSession {
       transfers.removeFirst();
       sentBlobs.addLast(transfer.moveToIndex(0));
       damagedBlobs.removeBlob(blob.id());
+      if (blobSpool != null) {
+        blobSpool.releaseBlob(blob.id());
+      }
+      return;
+    }
+    if (isSpooled(transfer)) {
+      readSpooledChunks(requireNonNull(blobSpool), transfer, indexes);
       return;
     }
     BlobReader.Result prefetched = prefetchedBlobs.remove(blob.id());
@@ -229,6 +267,25 @@ public final class ShippingSession {
           prefetchedBlobs = results;
         },
         this::retryRead);
+  }
+
+  private void readSpooledChunks(BlobSpool spool, BlobTransfer transfer, List<Integer> indexes) {
+    BlobExtent blob = transfer.getExtent();
+    readingSpool = true;
+    access
+        .getSpoolThread()
+        .submit(
+            () -> blobReader.readSpooledChunks(spool, blob, indexes),
+            frames ->
+                runUnlessClosed(
+                    () -> {
+                      readingSpool = false;
+                      if (frames.isEmpty()) {
+                        spool.releaseBlob(blob.id());
+                      }
+                      acceptChunks(transfer, indexes, new BlobReader.Result(frames, null));
+                      fillWindow();
+                    }));
   }
 
   /**

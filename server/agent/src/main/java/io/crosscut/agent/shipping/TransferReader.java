@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.agent.source.SourceContext;
+import io.crosscut.connector.source.BlobSpool;
 import io.crosscut.connector.source.Dependency;
 import io.crosscut.connector.source.EarlierHistory;
 import io.crosscut.connector.source.LogPosition;
@@ -20,6 +21,8 @@ import io.crosscut.protocol.marker.MarkerJournal;
 import io.crosscut.protocol.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,11 @@ final class TransferReader {
   private final DeltaEncoder encoder;
   private final BatchLimit batchLimit = new BatchLimit();
   private final LogPosition startPosition;
+  private final @Nullable BlobSpool blobSpool;
+
+  /** Those of the next deltas whose markers the cursor has received, from the current one. */
+  private final Deque<MarkerEntry> announcedEntries = new ArrayDeque<>();
+
   private boolean needsEarlierHistory;
 
   /** Starts with the delta after {@code previous}, or with the first delta if it is null. */
@@ -73,11 +81,16 @@ final class TransferReader {
                 ? journal.readEntry(sequence.generation() - 1)
                 : null;
     cursor = source.openCursor(start == null ? null : start.marker());
+    blobSpool = cursor.openBlobSpool();
     startPosition = LogPosition.fromMarker(start == null ? null : start.marker());
     needsEarlierHistory = previous == null && start != null;
     if (!needsEarlierHistory) {
       encoder.acceptCommit(startPosition.offset(), startPosition.fingerprint());
     }
+  }
+
+  @Nullable BlobSpool getBlobSpool() {
+    return blobSpool;
   }
 
   TransferBatch readBatch() throws IOException {
@@ -101,11 +114,16 @@ final class TransferReader {
         && encoder.getRecordBytes() - startBytes < limitBytes
         && encoder.getTransferCount() < maxTransferCount) {
       if (encoder.getEpoch() <= journal.getLastEpoch()) {
-        MarkerEntry entry = journal.readEntry(encoder.getEpoch());
+        announceMarkers();
+        MarkerEntry entry =
+            announcedEntries.isEmpty()
+                ? journal.readEntry(encoder.getEpoch())
+                : announcedEntries.getFirst();
         long previousBytes = encoder.getRecordBytes();
         boolean isAtMarker = cursor.readToMarker(entry.marker(), Frames.TARGET_BYTES, encoder);
         checkBlobCount();
         if (isAtMarker) {
+          announcedEntries.pollFirst();
           finishDelta(entry);
         } else if (encoder.getRecordBytes() == previousBytes) {
           // The cursor waits for its server, and the rounds of a closure need this thread.
@@ -121,6 +139,15 @@ final class TransferReader {
     batchLimit.finishBatch(encoder.getRecordBytes() - startBytes);
     encoder.finishFrame();
     return new TransferBatch(encoder.takeTransfers(), encoder.getEpoch(), caughtUp);
+  }
+
+  private void announceMarkers() throws IOException {
+    for (long epoch = encoder.getEpoch() + announcedEntries.size();
+        epoch <= journal.getLastEpoch() && cursor.needsLaterMarker();
+        epoch++) {
+      announcedEntries.addLast(journal.readEntry(epoch));
+      cursor.addLaterMarker(announcedEntries.getLast().marker());
+    }
   }
 
   private void checkBlobCount() throws SourceTrimmedException {

@@ -6,6 +6,7 @@ import io.crosscut.agent.seeding.SnapshotReader;
 import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.platform.EventLoop;
 import io.crosscut.platform.Platform;
 import io.crosscut.platform.Worker;
 import java.io.IOException;
@@ -31,6 +32,8 @@ public final class SourceAccess {
 
   private final RetryingWorker thread;
   private final SnapshotReader.Threads snapshotThreads;
+  private final EventLoop loop;
+  private @Nullable Worker spoolThread;
 
   private volatile @Nullable String divergence;
   private volatile long lastValidEpoch = Long.MAX_VALUE;
@@ -48,6 +51,7 @@ public final class SourceAccess {
                       source.reconnect();
                       return reconnectionTask.run();
                     }));
+    loop = platform.loop();
     snapshotThreads = SnapshotReader.Threads.create(platform.loop());
   }
 
@@ -61,6 +65,14 @@ public final class SourceAccess {
   /** Returns the threads for the records of a snapshot, which no marker concerns. */
   public SnapshotReader.Threads getSnapshotThreads() {
     return snapshotThreads;
+  }
+
+  /** Returns the thread for the chunks of spooled blobs, which no marker concerns. */
+  public Worker getSpoolThread() {
+    if (spoolThread == null) {
+      spoolThread = loop.createWorker("spool-reader");
+    }
+    return spoolThread;
   }
 
   /**

@@ -9,6 +9,7 @@ import io.crosscut.connector.external.ServerInspection.Severity;
 import io.crosscut.connector.source.Admission;
 import io.crosscut.connector.source.BlobAccess;
 import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.BlobSpool;
 import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.ContentInspection;
 import io.crosscut.connector.source.Dependency;
@@ -490,6 +491,21 @@ public final class SourceAdapter {
       return readLog("read the log", () -> cursor.readToMarker(marker, maxBytes, wrapSink(sink)));
     }
 
+    @Override
+    public boolean needsLaterMarker() {
+      return cursor.needsLaterMarker();
+    }
+
+    @Override
+    public void addLaterMarker(Marker marker) throws IOException {
+      var _ = readLog("read the log", toTask(() -> cursor.addLaterMarker(marker)));
+    }
+
+    @Override
+    public @Nullable BlobSpool openBlobSpool() {
+      return cursor.openBlobSpool();
+    }
+
     private RecordSink wrapSink(RecordSink sink) {
       // A closure counts the untracked writes of its marker.
       return new BoundedSink(sink, closure != null || cursor.reportsDependencies());
@@ -524,6 +540,11 @@ public final class SourceAdapter {
           () ->
               snapshot.readRecords(
                   maxBytes, new BoundedSink(sink, /* reportsDependencies= */ true)));
+    }
+
+    @Override
+    public @Nullable BlobSpool openBlobSpool() {
+      return snapshot.openBlobSpool();
     }
 
     /**
