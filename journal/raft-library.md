@@ -112,4 +112,4 @@ The library's own chunks would have fixed the size alone. They need a store for 
 sequence number 0 would have fixed the stale request alone, but each repeated offer would then fetch the whole snapshot again. One part is in flight at a
 time, which allows 6 MB/s at 80 ms; real snapshots have about 1 MB.
 
-The log between two snapshots is still bounded by count and not by bytes, and is on the heap.
+The log between two snapshots is on the heap, so 32 MiB of commands also cause a snapshot ([KB2442](kb1029-kafka-marker-size.md)).

@@ -365,6 +365,7 @@ public final class GroupMember<S> implements Closeable {
               config, storage, stateMachineAdapter, timing, thread, this::sendRaftMessage);
     }
     if (raft != null) {
+      raft.takeSnapshotIfLogIsLarge();
       raft.checkRunning();
       gate.updateProgress();
       publishChange(computeStatus(raft));

@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class RaftDriver {
   private static final int MAX_UNCOMMITTED_ENTRIES = 1024;
 
+  /** The log is on the heap, and MicroRaft bounds only the number of its entries. */
+  private static final long MAX_BYTES_BETWEEN_SNAPSHOTS = 32 << 20;
+
   private final GroupConfig config;
   private final RaftStorage storage;
   private final RaftModels models;
@@ -140,6 +143,13 @@ final class RaftDriver {
 
   LogPosition getCommitPosition() {
     return storage.getPosition(node.state().commitIndex());
+  }
+
+  /** {@link #checkRunning} reports a failure. */
+  void takeSnapshotIfLogIsLarge() {
+    if (stateMachineAdapter.getBytesSinceSnapshot() > MAX_BYTES_BETWEEN_SNAPSHOTS) {
+      node.takeSnapshot();
+    }
   }
 
   void checkRunning() throws IOException {

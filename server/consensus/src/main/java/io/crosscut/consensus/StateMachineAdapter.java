@@ -24,6 +24,7 @@ final class StateMachineAdapter<S> implements io.microraft.statemachine.StateMac
   private final LongConsumer commandIndexListener;
   private final NavigableMap<Long, Long> chainsByIndex = new TreeMap<>(Map.of(0L, 0L));
   private S state;
+  private long bytesSinceSnapshot;
   private @Nullable Throwable failure;
 
   StateMachineAdapter(StateMachine<S> stateMachine, LongConsumer commandIndexListener) {
@@ -46,6 +47,11 @@ final class StateMachineAdapter<S> implements io.microraft.statemachine.StateMac
     return new Checksum(chainsByIndex.lastKey(), chainsByIndex.lastEntry().getValue());
   }
 
+  /** Returns the bytes of the commands that were applied after the last snapshot. */
+  long getBytesSinceSnapshot() {
+    return bytesSinceSnapshot;
+  }
+
   /** Returns whether this member is known to have applied other commands up to the same index. */
   boolean contradicts(Checksum other) {
     return chainsByIndex.getOrDefault(other.index, other.chain) != other.chain;
@@ -54,6 +60,7 @@ final class StateMachineAdapter<S> implements io.microraft.statemachine.StateMac
   @Override
   public Object runOperation(long index, Object operation) {
     byte[] command = (byte[]) operation;
+    bytesSinceSnapshot += command.length;
     recordChain(
         index,
         Hashes.extendChain(getChecksum().chain, Hashes.computeHash(command, 0, command.length)));
@@ -66,6 +73,7 @@ final class StateMachineAdapter<S> implements io.microraft.statemachine.StateMac
 
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
+    bytesSinceSnapshot = 0;
     runGuarded(
         () -> {
           byte[] encodedState = stateMachine.encodeState(state);
@@ -80,6 +88,7 @@ final class StateMachineAdapter<S> implements io.microraft.statemachine.StateMac
   @Override
   public void installSnapshot(long index, List<Object> chunks) {
     byte[] chunk = (byte[]) chunks.getFirst();
+    bytesSinceSnapshot = 0;
     recordChain(index, ByteBuffer.wrap(chunk).getLong());
     runGuarded(
         () ->

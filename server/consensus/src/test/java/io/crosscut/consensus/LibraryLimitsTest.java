@@ -102,6 +102,39 @@ class LibraryLimitsTest {
         TIMEOUT);
   }
 
+  @Test
+  void largeCommandsCauseASnapshotLongBeforeTheirCountDoes() throws IOException {
+    SimulatedGroup group = new SimulatedGroup(1, 100_000);
+    SimulatedGroup.Node leader = group.getNode(group.runUntilConverged());
+    for (int index = 0; index < 10; index++) {
+      int expectedCount = index + 1;
+      leader
+          .process
+          .getPlatform()
+          .loop()
+          .execute(
+              () ->
+                  leader.member.propose(
+                      leader.status.term(), new byte[GroupMember.MAX_COMMAND_BYTES]));
+      group.simulation.runUntil(
+          "the proposal is committed",
+          () -> group.countCommitted(SimulatedGroup.LARGE_COMMAND) == expectedCount,
+          TIMEOUT);
+    }
+    group.simulation.runFor(Duration.ofSeconds(1));
+
+    for (String name : NAMES) {
+      group.simulation.getHost(name).losePower();
+      Disk disk = group.simulation.getHost(name).getDisk().openDirectly();
+      try (RaftStorage storage = new RaftStorage(disk, Path.of("/raft"))) {
+        assertThat(storage.listEntries().stream().mapToLong(entry -> entry.content().length).sum())
+            .isLessThan(3L * GroupMember.MAX_COMMAND_BYTES);
+      }
+    }
+    NAMES.forEach(group::startNode);
+    group.runUntilConverged();
+  }
+
   /** Visiting each skipped index would take days. */
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
