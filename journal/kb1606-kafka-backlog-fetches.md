@@ -12,3 +12,5 @@ many idle ones a round trip for every few batches.
 **Test.** `BacklogReadTest`.
 
 KB1304 and KB1602, in which an idle source fetched its last batches for every cut, had already ended when `TransferReader` stopped verifying an external source's marker again.
+
+The remaining factor had two causes, the closures' own read of each batch and the broker's partial batches. [kafka-read-path.md](kafka-read-path.md) has their fix.

@@ -29,6 +29,10 @@
       <version>${kafka.version}</version>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.crosscut</groupId>
       <artifactId>crosscut-known-bugs</artifactId>
       <version>${project.version}</version>

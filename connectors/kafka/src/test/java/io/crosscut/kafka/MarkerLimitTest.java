@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.CommittedSource;
+import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.servers.kafka.KafkaCluster;
 import java.io.IOException;
@@ -42,8 +43,7 @@ class MarkerLimitTest {
 
   @Test
   void cutsContinueOnceTheExcessGroupsAreDeleted() throws Exception {
-    List<String> unusedGroups =
-        IntStream.range(0, 7).mapToObj(index -> topic + index + "x".repeat(10_000)).toList();
+    List<String> unusedGroups = createGroupNames(Position.MAX_BYTES);
     commitOffset(cluster, topic, topic, 0);
     for (String group : unusedGroups) {
       commitOffset(cluster, group, topic, 0);
@@ -52,13 +52,33 @@ class MarkerLimitTest {
     assertThatThrownBy(backup::proposeMarker).hasMessageContaining("delete unused consumer groups");
 
     try (Admin admin = cluster.createAdmin()) {
-      admin.deleteConsumerGroups(unusedGroups).all().get();
+      // The tombstones of all would exceed the offsets log's largest batch.
+      for (String group : unusedGroups) {
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+      }
     }
 
     for (int cutCount = 0; cutCount < 2; cutCount++) {
       backup.takeCut();
       assertThat(getGroupOffset(backup, topic, topic)).isZero();
       assertThat(getGroupOffset(backup, unusedGroups.getFirst(), topic)).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void markerAbove64KibIsShipped() throws Exception {
+    List<String> groups = createGroupNames(64 << 10);
+    for (String group : groups) {
+      commitOffset(cluster, group, topic, 0);
+    }
+
+    backup.takeCut();
+    backup.takeCut();
+    backup.replaceAgent();
+    backup.takeCut();
+
+    for (String group : groups) {
+      assertThat(getGroupOffset(backup, group, topic)).isZero();
     }
   }
 
@@ -74,6 +94,14 @@ class MarkerLimitTest {
 
     followTopology();
     assertThat(backup.proposeMarker().positions()).hasSize(16);
+  }
+
+  /** Returns few names that together exceed {@code byteCount}. */
+  private List<String> createGroupNames(int byteCount) {
+    int nameBytes = 30_000;
+    return IntStream.rangeClosed(0, byteCount / nameBytes)
+        .mapToObj(index -> topic + index + "x".repeat(nameBytes))
+        .toList();
   }
 
   private void followTopology() {

@@ -7,6 +7,7 @@ import io.crosscut.agent.spare.SpareWarmUp;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.SourceConfig;
 import io.crosscut.connector.external.CutClosure;
+import io.crosscut.connector.source.ScratchStorage;
 import io.crosscut.connector.source.Source;
 import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.platform.Clock;
@@ -31,6 +32,9 @@ final class AgentCommand extends NodeCommand {
     AtomicReference<ClusterConfig> newestConfig = new AtomicReference<>(config);
     Source source =
         Connectors.getByConfig(table).createSource(newestConfig::get, table.name(), clock, disk);
+    if (source instanceof ScratchStorage storage) {
+      storage.setScratchFile(disk, config.getAgent(name).dataDirectory().resolve("scratch"));
+    }
     SourceKinds.requireOneKind(config);
     if (!(source instanceof CutClosure) && config.listAgentsOf(table.name()).size() > 1) {
       throw new UsageException(

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Position(byte[] bytes) {
   /** Every delta stores the position of each stream, and every claim of a writer its tail. */
-  public static final int MAX_BYTES = 64 << 10;
+  public static final int MAX_BYTES = 1 << 20;
 
   public Position {
     if (bytes.length > MAX_BYTES) {

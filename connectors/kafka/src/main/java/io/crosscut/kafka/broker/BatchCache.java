@@ -1,42 +1,60 @@
 package io.crosscut.kafka.broker;
 
 import io.crosscut.kafka.cut.PartitionId;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The most recently fetched batches. A cut reads each batch for its transactions, for its tokens
- * and for shipping, and the broker should send it only once.
+ * The fetched batches that a scan still needs. A cut reads each batch for its transactions, for its
+ * tokens and for shipping, and the broker should send it only once. The newest are on the heap, and
+ * the others in a {@link BatchSpool}.
  */
 final class BatchCache {
   /** The log has no record from {@code fetchOffset} to the start of {@code batch}. */
-  private record Entry(PartitionId partition, long fetchOffset, LogBatch batch) {}
+  private static final class Entry {
+    final PartitionId partition;
+    final long fetchOffset;
+    final LogBatch batch;
+
+    Entry(PartitionId partition, long fetchOffset, LogBatch batch) {
+      this.partition = partition;
+      this.fetchOffset = fetchOffset;
+      this.batch = batch;
+    }
+  }
 
   /** The heap objects of an entry, which exceed the bytes of a small batch. */
-  private static final int ENTRY_OVERHEAD_BYTES = 300;
+  private static final int ENTRY_OVERHEAD_BYTES = 400;
 
   private final Map<PartitionId, NavigableMap<Long, Entry>> entriesByLastOffset = new HashMap<>();
-  private final Deque<Entry> entriesByAge = new ArrayDeque<>();
+  private final SequencedSet<Entry> entriesByAge = new LinkedHashSet<>();
   private final long maxBytes;
+  private final @Nullable BatchSpool spool;
   private long byteCount;
 
-  BatchCache(long maxBytes) {
+  BatchCache(long maxBytes, @Nullable BatchSpool spool) {
     this.maxBytes = maxBytes;
+    this.spool = spool;
   }
 
   /** Adds the batches that a fetch at {@code fetchOffset} has returned. */
   void addBatches(PartitionId partition, long fetchOffset, List<LogBatch> batches) {
     long offset = fetchOffset;
     for (LogBatch batch : batches) {
-      Entry entry = new Entry(partition, Math.min(offset, batch.header().baseOffset()), batch);
-      getEntries(partition).put(batch.header().lastOffset(), entry);
-      entriesByAge.addLast(entry);
+      Entry entry =
+          new Entry(
+              partition, Math.min(offset, batch.header().baseOffset()), batch.detachFromBuffer());
+      Entry replaced = getEntries(partition).put(batch.header().lastOffset(), entry);
+      if (replaced != null) {
+        forgetEntry(replaced);
+      }
+      entriesByAge.add(entry);
       byteCount += batch.bytes().remaining() + ENTRY_OVERHEAD_BYTES;
       offset = batch.header().nextOffset();
     }
@@ -45,16 +63,44 @@ final class BatchCache {
   /** Returns the first batch with a record at or after {@code offset}, if it is known. */
   @Nullable LogBatch findBatch(PartitionId partition, long offset) {
     Map.Entry<Long, Entry> next = getEntries(partition).ceilingEntry(offset);
-    return next != null && next.getValue().fetchOffset <= offset ? next.getValue().batch : null;
+    if (next != null && next.getValue().fetchOffset <= offset) {
+      return next.getValue().batch;
+    }
+    return spool == null ? null : spool.findBatch(partition, offset);
   }
 
   /** Call it before a fetch, so that the fetched batches stay until they have been read. */
   void evictOldest() {
     while (byteCount > maxBytes) {
-      Entry entry = entriesByAge.removeFirst();
-      getEntries(entry.partition).remove(entry.batch.header().lastOffset(), entry);
-      byteCount -= entry.batch.bytes().remaining() + ENTRY_OVERHEAD_BYTES;
+      Entry entry = entriesByAge.getFirst();
+      getEntries(entry.partition).remove(entry.batch.header().lastOffset());
+      forgetEntry(entry);
+      // Only the closures read an offsets log, and they read its newest batches.
+      if (spool != null && !entry.partition.isOffsetsLog()) {
+        spool.addBatch(entry.partition, entry.fetchOffset, entry.batch);
+      }
     }
+  }
+
+  void discardBatchesBefore(PartitionId partition, long offset) {
+    NavigableMap<Long, Entry> entries = getEntries(partition);
+    while (!entries.isEmpty() && entries.firstKey() < offset) {
+      forgetEntry(entries.pollFirstEntry().getValue());
+    }
+    if (spool != null) {
+      spool.discardBatchesBefore(partition, offset);
+    }
+  }
+
+  void discardSpool() {
+    if (spool != null) {
+      spool.discardAllBatches();
+    }
+  }
+
+  private void forgetEntry(Entry entry) {
+    entriesByAge.remove(entry);
+    byteCount -= entry.batch.bytes().remaining() + ENTRY_OVERHEAD_BYTES;
   }
 
   private NavigableMap<Long, Entry> getEntries(PartitionId partition) {

@@ -45,7 +45,34 @@ import org.apache.kafka.common.utils.internals.LogContext;
  */
 public final class BrokerConnections implements Closeable {
   /** A request, and the broker that receives it. */
-  public record Call(Node broker, AbstractRequest.Builder<?> request) {}
+  public record Call(Node broker, AbstractRequest.Builder<?> request) {
+    /** A broker serves each connection's requests in sequence, so metadata has a connection. */
+    private Node getConnection() {
+      return request instanceof MetadataRequest.Builder && broker.id() >= 0
+          ? new Node(Integer.MAX_VALUE - broker.id(), broker.host(), broker.port())
+          : broker;
+    }
+  }
+
+  /** Metadata requests whose answers can arrive during other calls. */
+  static final class PendingMetadata {
+    private final Exchange exchange;
+
+    private PendingMetadata(Exchange exchange) {
+      this.exchange = exchange;
+    }
+
+    /** Returns the answer of each broker, and adds the others to {@code failures}. */
+    Map<Node, MetadataResponse> awaitResponses(Map<Node, String> failures) throws IOException {
+      exchange.runUntil(exchange.pendingIndexes::isEmpty);
+      failures.putAll(exchange.failures);
+      Map<Node, MetadataResponse> responses = new HashMap<>();
+      exchange.responses.forEach(
+          (index, response) ->
+              responses.put(exchange.calls.get(index).broker, (MetadataResponse) response));
+      return responses;
+    }
+  }
 
   private static final int MAX_IN_FLIGHT_REQUESTS = 5;
   private static final long POLL_TIMEOUT_MS = 50;
@@ -80,21 +107,12 @@ public final class BrokerConnections implements Closeable {
     return sendToAny(createCalls(bootstrapNodes, request), MetadataResponse.class, timeout);
   }
 
-  /** Returns the answer of each of {@code brokers}, and adds the others to {@code failures}. */
-  Map<Node, MetadataResponse> readEachMetadata(
-      Collection<Node> brokers,
-      MetadataRequest.Builder request,
-      Duration timeout,
-      Map<Node, String> failures)
-      throws IOException {
-    List<Call> calls = createCalls(brokers, request);
-    Exchange exchange = new Exchange(calls, timeout);
-    exchange.runUntil(exchange.pendingIndexes::isEmpty);
-    failures.putAll(exchange.failures);
-    Map<Node, MetadataResponse> responses = new HashMap<>();
-    exchange.responses.forEach(
-        (index, response) -> responses.put(calls.get(index).broker, (MetadataResponse) response));
-    return responses;
+  /** Asks each of {@code brokers}. The timeout starts when the caller awaits the answers. */
+  PendingMetadata requestEachMetadata(
+      Collection<Node> brokers, MetadataRequest.Builder request, Duration timeout) {
+    Exchange exchange = new Exchange(createCalls(brokers, request), timeout);
+    exchange.sendReadyCalls();
+    return new PendingMetadata(exchange);
   }
 
   /**
@@ -189,8 +207,7 @@ public final class BrokerConnections implements Closeable {
     private final Set<Integer> pendingIndexes = new TreeSet<>();
     private final SortedMap<Integer, AbstractResponse> responses = new TreeMap<>();
     private final Map<Node, String> failures = new LinkedHashMap<>();
-    private long startNanos = System.nanoTime();
-    private long checkedAtNanos = startNanos;
+    private long startNanos;
 
     Exchange(List<Call> calls, Duration timeout) {
       this.calls = calls;
@@ -211,6 +228,8 @@ public final class BrokerConnections implements Closeable {
     }
 
     void runUntil(BooleanSupplier isFinished) throws InterruptedIOException {
+      startNanos = System.nanoTime();
+      long checkedAtNanos = startNanos;
       try {
         while (!isFinished.getAsBoolean()) {
           if (Thread.currentThread().isInterrupted()) {
@@ -228,7 +247,7 @@ public final class BrokerConnections implements Closeable {
       } finally {
         for (int index = 0; index < calls.size(); index++) {
           if (!responses.containsKey(index)) {
-            client.disconnect(calls.get(index).broker.idString());
+            client.disconnect(calls.get(index).getConnection().idString());
           }
         }
       }
@@ -258,31 +277,36 @@ public final class BrokerConnections implements Closeable {
       }
     }
 
-    private void advanceCalls() {
+    private void sendReadyCalls() {
       for (int index : List.copyOf(unsentIndexes)) {
         Call call = calls.get(index);
         long nowMs = Time.SYSTEM.milliseconds();
-        if (client.ready(call.broker, nowMs)) {
+        Node connection = call.getConnection();
+        if (client.ready(connection, nowMs)) {
           unsentIndexes.remove(index);
           client.send(
               client.newClientRequest(
-                  call.broker.idString(),
+                  connection.idString(),
                   call.request,
                   nowMs,
                   /* expectResponse= */ true,
                   Integer.MAX_VALUE,
                   response -> recordResponse(index, response)),
               nowMs);
-        } else if (client.throttleDelayMs(call.broker, nowMs) > 0) {
+        } else if (client.throttleDelayMs(connection, nowMs) > 0) {
           // The broker has asked for this pause, so it is no sign of a failure.
           startNanos = System.nanoTime();
         }
       }
+    }
+
+    private void advanceCalls() {
+      sendReadyCalls();
       client.poll(POLL_TIMEOUT_MS, Time.SYSTEM.milliseconds());
       for (int index : List.copyOf(unsentIndexes)) {
-        Node broker = calls.get(index).broker;
-        if (client.connectionFailed(broker)) {
-          Exception refusal = client.authenticationException(broker);
+        Node connection = calls.get(index).getConnection();
+        if (client.connectionFailed(connection)) {
+          Exception refusal = client.authenticationException(connection);
           recordFailure(
               index,
               refusal == null

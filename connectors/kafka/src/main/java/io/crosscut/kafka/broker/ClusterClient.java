@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.crosscut.kafka.KafkaConfig;
 import io.crosscut.kafka.broker.BrokerConnections.Call;
+import io.crosscut.kafka.broker.BrokerConnections.PendingMetadata;
 import io.crosscut.kafka.cut.PartitionId;
 import io.crosscut.kafka.cut.TopicDefaults;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +31,7 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -61,6 +64,12 @@ public final class ClusterClient implements Closeable {
     }
   }
 
+  /** Requests to the leaders of {@link #getLayout}, which can be repeated. */
+  @FunctionalInterface
+  public interface LeaderRead<T> {
+    T readFromLeaders() throws IOException;
+  }
+
   /** Limits a request that a broker answers from memory. */
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
@@ -73,6 +82,11 @@ public final class ClusterClient implements Closeable {
   private final Map<PartitionId, Integer> answeredEpochs = new HashMap<>();
 
   private @Nullable ClusterLayout layout;
+
+  /** The responses that were merged last, and the result. Most refreshes get the same ones. */
+  private Map<Node, MetadataResponseData> mergedResponses = Map.of();
+
+  private @Nullable ClusterLayout mergedLayout;
 
   public ClusterClient(KafkaConfig config) throws IOException {
     connections = new BrokerConnections(config);
@@ -107,8 +121,7 @@ public final class ClusterClient implements Closeable {
    * failure, this first asks any bootstrap server.
    */
   public ClusterLayout refreshLayout(Collection<String> topics) throws IOException {
-    MetadataRequest.Builder request =
-        new MetadataRequest.Builder(List.copyOf(topics), /* allowAutoTopicCreation= */ false);
+    MetadataRequest.Builder request = createMetadataRequest(topics);
     ClusterLayout known = layout;
     layout = null;
     if (known == null || known.listInSyncBrokers().isEmpty()) {
@@ -116,29 +129,97 @@ public final class ClusterClient implements Closeable {
           ClusterLayout.mergeResponses(
               Map.of(Node.noNode(), connections.readMetadata(request, BOOTSTRAP_TIMEOUT)));
     }
-    Set<Node> unasked = known.listInSyncBrokers();
+    return finishRefresh(request, known, startRefresh(request, known));
+  }
+
+  /**
+   * Acts like {@link #refreshLayout} followed by {@code read}, in one round trip. The proof and the
+   * read both concern the moment at which this call began, so their order does not matter. If the
+   * layout has changed, the read's result or failure is discarded, and the read is repeated.
+   */
+  public <T> T readFromConfirmedLeaders(Collection<String> topics, LeaderRead<T> read)
+      throws IOException {
+    ClusterLayout known = layout;
+    if (known == null || known.listInSyncBrokers().isEmpty()) {
+      var _ = refreshLayout(topics);
+      return read.readFromLeaders();
+    }
+    MetadataRequest.Builder request = createMetadataRequest(topics);
+    PendingMetadata pending = startRefresh(request, known);
+    T result;
+    try {
+      result = read.readFromLeaders();
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      // The failed read can have outlasted the pending answers, and a failover with them.
+      var _ = pending.awaitResponses(new HashMap<>());
+      if (refreshLayout(topics).equals(known)) {
+        throw e;
+      }
+      return read.readFromLeaders();
+    }
+    // A read that has refreshed the layout itself has used two.
+    boolean isOneLayout = known.equals(layout);
+    if (finishRefresh(request, known, pending).equals(known) && isOneLayout) {
+      return result;
+    }
+    var _ = refreshLayout(topics);
+    return read.readFromLeaders();
+  }
+
+  private static MetadataRequest.Builder createMetadataRequest(Collection<String> topics) {
+    return new MetadataRequest.Builder(List.copyOf(topics), /* allowAutoTopicCreation= */ false);
+  }
+
+  private PendingMetadata startRefresh(MetadataRequest.Builder request, ClusterLayout known)
+      throws IOException {
+    Set<Node> brokers = known.listInSyncBrokers();
     // An eligible leader replica (KIP-966) or an unclean election can give another successor.
     for (MetadataResponse response : connections.pollBootstrapServers(request)) {
-      ClusterLayout polled = ClusterLayout.mergeResponses(Map.of(Node.noNode(), response));
-      if (polled.clusterId().equals(known.clusterId()) && polled.hasChangeAfter(known)) {
-        unasked.addAll(polled.listInSyncBrokers());
+      if (!known.equals(mergedLayout) || !mergedResponses.containsValue(response.data())) {
+        ClusterLayout polled = ClusterLayout.mergeResponses(Map.of(Node.noNode(), response));
+        if (polled.clusterId().equals(known.clusterId()) && polled.hasChangeAfter(known)) {
+          brokers.addAll(polled.listInSyncBrokers());
+        }
       }
     }
-    Map<Node, MetadataResponse> responses = new HashMap<>();
+    return connections.requestEachMetadata(brokers, request, REQUEST_TIMEOUT);
+  }
+
+  private ClusterLayout finishRefresh(
+      MetadataRequest.Builder request, ClusterLayout previous, PendingMetadata pending)
+      throws IOException {
+    layout = null;
     Map<Node, String> failures = new HashMap<>();
-    while (!unasked.isEmpty()) {
-      responses.putAll(connections.readEachMetadata(unasked, request, REQUEST_TIMEOUT, failures));
-      if (!responses.isEmpty()) {
-        known = ClusterLayout.mergeResponses(responses);
-      }
-      unasked = known.listInSyncBrokers();
+    Map<Node, MetadataResponse> responses = pending.awaitResponses(failures);
+    while (true) {
+      ClusterLayout known = responses.isEmpty() ? previous : mergeResponses(responses);
+      Set<Node> unasked = known.listInSyncBrokers();
       unasked.removeAll(responses.keySet());
-      if (responses.isEmpty() || !Collections.disjoint(unasked, failures.keySet())) {
+      if (!Collections.disjoint(unasked, failures.keySet())
+          || (responses.isEmpty() && !failures.isEmpty())) {
         throw new IOException(String.join("; ", failures.values()));
       }
+      if (unasked.isEmpty()) {
+        layout = known;
+        return known;
+      }
+      responses.putAll(
+          connections
+              .requestEachMetadata(unasked, request, REQUEST_TIMEOUT)
+              .awaitResponses(failures));
     }
-    layout = known;
-    return known;
+  }
+
+  private ClusterLayout mergeResponses(Map<Node, MetadataResponse> responses) throws IOException {
+    Map<Node, MetadataResponseData> contents = new HashMap<>();
+    responses.forEach((broker, response) -> contents.put(broker, response.data()));
+    if (mergedLayout == null || !contents.equals(mergedResponses)) {
+      mergedLayout = ClusterLayout.mergeResponses(responses);
+      mergedResponses = contents;
+    }
+    return mergedLayout;
   }
 
   public Map<PartitionId, Long> readOffsets(Collection<PartitionId> partitions, OffsetKind kind)

@@ -94,6 +94,10 @@ public record ClusterLayout(
     return partitions;
   }
 
+  int countPartitions() {
+    return topics.values().stream().mapToInt(topic -> topic.leaders.size()).sum();
+  }
+
   public Topic getTopic(String name) throws IOException {
     Topic topic = topics.get(name);
     if (topic == null) {
@@ -116,9 +120,14 @@ public record ClusterLayout(
 
   /** Returns the unfenced brokers that lead a partition, or are in sync with its leader. */
   Set<Node> listInSyncBrokers() {
-    return topics.values().stream()
-        .flatMap(topic -> topic.leaders.values().stream())
-        .flatMap(leader -> Stream.concat(Stream.of(leader.brokerId), leader.inSyncIds.stream()))
+    Set<Integer> brokerIds = new HashSet<>();
+    for (Topic topic : topics.values()) {
+      for (Leader leader : topic.leaders.values()) {
+        brokerIds.add(leader.brokerId);
+        brokerIds.addAll(leader.inSyncIds);
+      }
+    }
+    return brokerIds.stream()
         .flatMap(brokerId -> Stream.ofNullable(brokersById.get(brokerId)))
         .collect(Collectors.toCollection(HashSet::new));
   }

@@ -15,6 +15,7 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.apache.kafka.common.utils.internals.CloseableIterator;
@@ -42,6 +43,14 @@ public record LogBatch(RecordBatch header, ByteBuffer bytes) {
       position += batch.sizeInBytes();
     }
     return batches;
+  }
+
+  /** Returns an equal batch that does not keep a much larger response reachable. */
+  @SuppressWarnings("ByteBufferBackingArray") // The size of the whole array is what matters.
+  LogBatch detachFromBuffer() {
+    return bytes.remaining() >= bytes.array().length - bytes.array().length / 8
+        ? this
+        : parseBatches(ByteBuffer.wrap(Utils.toArray(bytes))).getFirst();
   }
 
   /** Returns whether it has records of a transaction, which compaction can have removed. */
@@ -84,16 +93,30 @@ public record LogBatch(RecordBatch header, ByteBuffer bytes) {
       return;
     }
     DefaultRecordBatch batch = (DefaultRecordBatch) header;
+    if (!batch.isCompressed()) {
+      ByteBuffer records = bytes.slice().position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+      for (int count = countRecords(); count > 0; count--) {
+        int length = ByteUtils.readVarint(records);
+        visitBody(batch, records.slice(records.position(), length), visitor);
+        records.position(records.position() + length);
+      }
+      return;
+    }
     try (InputStream records = batch.recordInputStream(BufferSupplier.create())) {
-      for (int index = 0; index < countRecords(); index++) {
-        ByteBuffer body = ByteBuffer.wrap(records.readNBytes(ByteUtils.readVarint(records)));
-        // The first byte has attributes, of which Kafka defines none.
-        long createTimeMs = batch.baseTimestamp() + ByteUtils.readVarlong(body.position(1));
-        long offset = batch.baseOffset() + ByteUtils.readVarint(body);
-        boolean hasAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
-        visitor.visitRecord(offset, hasAppendTime ? batch.maxTimestamp() : createTimeMs, body);
+      for (int count = countRecords(); count > 0; count--) {
+        visitBody(
+            batch, ByteBuffer.wrap(records.readNBytes(ByteUtils.readVarint(records))), visitor);
       }
     }
+  }
+
+  private static void visitBody(
+      DefaultRecordBatch batch, ByteBuffer body, EncodedRecordVisitor visitor) throws IOException {
+    // The first byte has attributes, of which Kafka defines none.
+    long createTimeMs = batch.baseTimestamp() + ByteUtils.readVarlong(body.position(1));
+    long offset = batch.baseOffset() + ByteUtils.readVarint(body);
+    boolean hasAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
+    visitor.visitRecord(offset, hasAppendTime ? batch.maxTimestamp() : createTimeMs, body);
   }
 
   /** Returns {@code prefix}, which this batch follows, with this batch. */

@@ -7,15 +7,18 @@ import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.kafka.broker.BrokerConnections.Call;
 import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.PartitionId;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -28,13 +31,14 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches raw batches from the partitions' leaders, up to the high watermark. Each fetch names the
  * leader epoch of the preceding batch, so the broker reports a log that was truncated since then
  * (KIP-320). Not thread-safe.
  */
-public final class LogReader {
+public final class LogReader implements Closeable {
   /** The offsets of some partitions' logs. */
   public record LogBounds(Map<PartitionId, Long> logStarts, Map<PartitionId, Long> highWatermarks) {
     LogBounds() {
@@ -53,7 +57,11 @@ public final class LogReader {
   /** Far exceeds a quota's window. A batch that is larger than the window's bytes never arrives. */
   private static final Duration THROTTLING_TIMEOUT = Duration.ofMinutes(2);
 
-  private static final int MAX_PARTITION_BYTES = 1 << 20;
+  private static final int FIRST_PARTITION_BYTES = 1 << 20;
+  private static final int MAX_PARTITION_BYTES = 4 << 20;
+
+  /** A broker sends the part of a batch that fits into the limit, and that part is useless. */
+  private static final int MIN_BATCHES_PER_FETCH = 8;
 
   /** Shared by the concurrent fetches from all brokers. Each returns at least one batch. */
   private static final int MAX_FETCH_BYTES = 16 << 20;
@@ -65,9 +73,19 @@ public final class LogReader {
 
   /** Keeps up to {@code cacheBytes} of batches beside those of the last fetch. */
   public LogReader(ClusterClient client, long cacheBytes) {
+    this(client, cacheBytes, null);
+  }
+
+  /** Moves the batches beyond {@code cacheBytes} to {@code spool}, until they are discarded. */
+  public LogReader(ClusterClient client, long cacheBytes, @Nullable BatchSpool spool) {
     this.client = client;
     this.cacheBytes = cacheBytes;
-    cache = new BatchCache(cacheBytes);
+    cache = new BatchCache(cacheBytes, spool);
+  }
+
+  /** Frees the cached batches below {@code offset}. A later scan of them fetches them again. */
+  public void discardBatchesBefore(PartitionId partition, long offset) {
+    cache.discardBatchesBefore(partition, offset);
   }
 
   /** Evicts what exceeds {@code cacheBytes}, even of the last fetch. */
@@ -85,11 +103,12 @@ public final class LogReader {
     while (true) {
       for (LogScan scan : scans) {
         while (!scan.isFinished()) {
+          if (remainingBytes <= 0) {
+            return false;
+          }
           LogBatch batch = cache.findBatch(scan.getPartition(), scan.getPrefix().endOffset());
           if (batch == null) {
             break;
-          } else if (remainingBytes <= 0) {
-            return false;
           }
           scan.acceptBatch(batch);
           remainingBytes -= batch.bytes().remaining();
@@ -178,6 +197,11 @@ public final class LogReader {
     readAllBatches(scans);
   }
 
+  @Override
+  public void close() {
+    cache.discardSpool();
+  }
+
   private LogPrefix skipCachedBatches(PartitionId partition, LogPrefix start) {
     LogPrefix prefix = start;
     for (LogBatch batch = cache.findBatch(partition, prefix.endOffset());
@@ -194,7 +218,12 @@ public final class LogReader {
     ClusterLayout layout = client.getLayout();
     Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> queriesByBroker = new HashMap<>();
     Map<Uuid, Map<Integer, LogScan>> scansByTopicId = new HashMap<>();
-    long shareBytes = cacheBytes / READ_AHEAD_DIVISOR / Math.max(1, layout.listPartitions().size());
+    long shareBytes = cacheBytes / READ_AHEAD_DIVISOR / Math.max(1, layout.countPartitions());
+    Set<Integer> leaderIds = new HashSet<>();
+    for (LogScan scan : scans) {
+      leaderIds.add(layout.getLeader(scan.getPartition()).brokerId());
+    }
+    int responseBytes = Math.max(1, maxBytes / Math.max(1, leaderIds.size()));
     for (LogScan scan : scans) {
       PartitionId partition = scan.getPartition();
       Uuid topicId = layout.getTopic(partition.topic()).id();
@@ -207,7 +236,7 @@ public final class LogReader {
                   topicId,
                   scan.getPrefix().endOffset(),
                   FetchRequest.INVALID_LOG_START_OFFSET,
-                  chooseFetchBytes(scan, shareBytes),
+                  chooseFetchBytes(scan, shareBytes, responseBytes),
                   Optional.of(layout.getLeader(partition).epoch()),
                   Optional.of(scan.getPrefix().leaderEpoch())
                       .filter(epoch -> epoch != LogPrefix.NO_EPOCH)));
@@ -219,7 +248,7 @@ public final class LogReader {
                 new Call(
                     broker,
                     FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 0, queries)
-                        .setMaxBytes(Math.max(1, maxBytes / queriesByBroker.size())))));
+                        .setMaxBytes(responseBytes))));
     boolean canAdvance = false;
     for (FetchResponse response : sendFetches(calls)) {
       for (FetchableTopicResponse topic : response.data().responses()) {
@@ -241,14 +270,20 @@ public final class LogReader {
    * Returns what {@code scan} probably needs, or the partition's {@code shareBytes} of the cache if
    * that is more. A larger read-ahead in each partition would be evicted before its use.
    */
-  private int chooseFetchBytes(LogScan scan, long shareBytes) {
+  private int chooseFetchBytes(LogScan scan, long shareBytes, int responseBytes) {
     FetchedSizes sizes = sizesByPartition.get(scan.getPartition());
     if (sizes == null) {
-      return MAX_PARTITION_BYTES;
+      return FIRST_PARTITION_BYTES;
     }
-    // A broker omits a batch that exceeds the limit, unless it is the first of the response.
+    int maxBytes = Math.min(MAX_PARTITION_BYTES, responseBytes);
+    long minBytes = (long) MIN_BATCHES_PER_FETCH * sizes.maxBatchBytes;
+    if (minBytes > maxBytes) {
+      // A broker omits a batch that exceeds the limit, unless it is the first of the response.
+      // So this returns one whole batch, or none.
+      return 1;
+    }
     double neededBytes = scan.countUnreadOffsets() * sizes.bytesPerOffset + sizes.maxBatchBytes;
-    return (int) Math.min(MAX_PARTITION_BYTES, Math.max(shareBytes, (long) neededBytes));
+    return Math.clamp(Math.max(shareBytes, (long) neededBytes), (int) minBytes, maxBytes);
   }
 
   /**
@@ -302,10 +337,13 @@ public final class LogReader {
     if (FetchResponse.isDivergingEpoch(answer)) {
       throw createDivergence(scan);
     }
+    MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(answer);
+    if (records.sizeInBytes() == 0) {
+      return false;
+    }
     List<LogBatch> batches;
     try {
-      batches =
-          LogBatch.parseBatches(((MemoryRecords) FetchResponse.recordsOrFail(answer)).buffer());
+      batches = LogBatch.parseBatches(records.buffer());
       batches.forEach(batch -> batch.header().ensureValid());
     } catch (CorruptRecordException e) {
       throw new SourceDamagedException(
@@ -320,8 +358,11 @@ public final class LogReader {
           batches.stream().mapToInt(batch -> batch.bytes().remaining()).summaryStatistics();
       long offsetCount =
           batches.getLast().header().nextOffset() - batches.getFirst().header().baseOffset();
+      int partialBatchBytes = (int) (records.sizeInBytes() - sizes.getSum());
       sizesByPartition.put(
-          partition, new FetchedSizes((double) sizes.getSum() / offsetCount, sizes.getMax()));
+          partition,
+          new FetchedSizes(
+              (double) sizes.getSum() / offsetCount, Math.max(sizes.getMax(), partialBatchBytes)));
     }
     return !batches.isEmpty();
   }

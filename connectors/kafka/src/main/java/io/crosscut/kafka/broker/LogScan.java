@@ -53,7 +53,7 @@ public final class LogScan {
     return Math.max(0, endOffset - prefix.endOffset());
   }
 
-  boolean isFinished() {
+  public boolean isFinished() {
     return prefix.endOffset() >= endOffset;
   }
 

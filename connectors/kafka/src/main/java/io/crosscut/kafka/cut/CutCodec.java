@@ -1,8 +1,9 @@
 package io.crosscut.kafka.cut;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.kafka.cut.CutState.GroupOffset;
@@ -13,6 +14,7 @@ import io.crosscut.platform.codec.ByteReader;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.platform.codec.CorruptDataException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -23,13 +25,29 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Consumer;
 
 /**
  * The stored form of a {@link CutState}, which is the first position of a marker. The other
  * positions are empty. docs/reference/kafka.md has the layout.
  */
 public final class CutCodec {
+  /** A state that does not fit into a position. */
+  public static final class OversizedStateException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    OversizedStateException(int byteCount) {
+      super(
+          ("the partitions, settings and group offsets take %d bytes in a marker, and the limit is"
+                  + " %d; delete unused consumer groups, or back up fewer topics")
+              .formatted(byteCount, Position.MAX_BYTES));
+    }
+  }
+
+  /** A state with more partitions and group offsets than this is compressed. */
+  private static final int MAX_UNCOMPRESSED_ITEM_COUNT = 1024;
+
+  private static final int ZSTD_LEVEL = 1;
+  private static final byte VERSION_COMPRESSED = 3;
   private static final byte VERSION = 2;
   private static final byte VERSION_WITHOUT_LEADERS = 1;
   private static final Position EMPTY_POSITION = new Position(new byte[0]);
@@ -38,21 +56,20 @@ public final class CutCodec {
 
   public static Marker encodeMarker(long epoch, CutState state, int streamCount)
       throws IOException {
+    return createMarker(epoch, state, new Position(encodeState(state)), streamCount);
+  }
+
+  /** Takes the {@code position} that encodes {@code state}. */
+  public static Marker createMarker(long epoch, CutState state, Position position, int streamCount)
+      throws IOException {
     if (state.partitions().size() > streamCount) {
       throw new IOException(
           ("the topics have %d partitions, but max_partitions is %d in the topology; raise it, and"
                   + " run 'crosscut topology apply'")
               .formatted(state.partitions().size(), streamCount));
     }
-    byte[] bytes = encodeState(state);
-    if (bytes.length > Position.MAX_BYTES) {
-      throw new IOException(
-          ("the partitions, settings and group offsets take %d bytes in a marker, and the limit is"
-                  + " %d; delete unused consumer groups, or back up fewer topics")
-              .formatted(bytes.length, Position.MAX_BYTES));
-    }
     List<Position> positions = new ArrayList<>(Collections.nCopies(streamCount, EMPTY_POSITION));
-    positions.set(0, new Position(bytes));
+    positions.set(0, position);
     return new Marker(epoch, List.copyOf(positions));
   }
 
@@ -76,78 +93,55 @@ public final class CutCodec {
     }
   }
 
-  public static byte[] encodeState(CutState state) {
-    // The delta of an earlier release's marker must keep the bytes that this has shipped (rule 29).
+  /** The limit also applies before compression, because it bounds the decoded state's heap. */
+  public static byte[] encodeState(CutState state) throws OversizedStateException {
+    long itemCount =
+        state.partitions().stream().mapToLong(each -> 1 + each.offsetsByGroup().size()).sum();
     boolean hasLeaders =
         !state.partitions().stream().allMatch(each -> each.leaders().equals(LeaderHistory.UNKNOWN));
-    ByteWriter output = new ByteWriter().writeByte(hasLeaders ? VERSION : VERSION_WITHOUT_LEADERS);
-    // Topics share settings, and partitions share topics and groups, so each text is stored once.
-    Map<String, Integer> textIndexes = new HashMap<>();
-    Consumer<String> textWriter =
-        text -> {
-          Integer index = textIndexes.putIfAbsent(text, textIndexes.size() + 1);
-          output.writeVarLong(requireNonNullElse(index, 0));
-          if (index == null) {
-            output.writeSized(UTF_8.encode(text));
-          }
-        };
-    textWriter.accept(state.clusterId());
-    output.writeVarLong(state.topics().size());
-    state.topics().forEach((name, topic) -> writeTopic(output, textWriter, name, topic));
-    output.writeVarLong(state.partitions().size());
-    for (Partition partition : state.partitions()) {
-      writePartition(output, textWriter, partition);
-      if (hasLeaders) {
-        writeLeaders(output, partition.leaders());
-      }
-    }
-    output.writeVarLong(state.offsetsLogs().size());
-    for (OffsetsLog log : state.offsetsLogs()) {
-      writePrefix(output, log.prefix());
-      output.writeVarLong(log.prefix().endOffset() - log.appliedOffset());
-    }
-    return Arrays.copyOf(output.getArray(), output.getSize());
+    byte version =
+        itemCount > MAX_UNCOMPRESSED_ITEM_COUNT
+            ? VERSION_COMPRESSED
+            : hasLeaders ? VERSION : VERSION_WITHOUT_LEADERS;
+    byte[] bytes = new Encoder(version).writeState(state);
+    requireFittingSize(bytes.length);
+    return bytes;
   }
 
   public static CutState decodeState(byte[] bytes) throws CorruptDataException {
-    return new Decoder(bytes).readState();
+    ByteReader input = new ByteReader(bytes, 0, bytes.length);
+    byte version = input.readByte();
+    if (version == VERSION_COMPRESSED) {
+      return new Decoder(version, readColumn(input), readColumn(input), readColumn(input))
+          .readState();
+    }
+    if (version != VERSION && version != VERSION_WITHOUT_LEADERS) {
+      throw new CorruptDataException(
+          "a Kafka position has version " + version + "; upgrade the connector");
+    }
+    return new Decoder(version, input, input, input).readState();
   }
 
-  private static void writeTopic(
-      ByteWriter output, Consumer<String> textWriter, String name, Topic topic) {
-    textWriter.accept(name);
-    output
-        .writeLong(topic.id().getMostSignificantBits())
-        .writeLong(topic.id().getLeastSignificantBits())
-        .writeVarLong(topic.replicationFactor())
-        .writeVarLong(topic.settings().size());
-    topic
-        .settings()
-        .forEach(
-            (key, value) -> {
-              textWriter.accept(key);
-              textWriter.accept(value);
-            });
+  private static void requireFittingSize(int byteCount) throws OversizedStateException {
+    if (byteCount > Position.MAX_BYTES) {
+      throw new OversizedStateException(byteCount);
+    }
   }
 
-  private static void writePartition(
-      ByteWriter output, Consumer<String> textWriter, Partition partition) {
-    textWriter.accept(partition.id().topic());
-    output.writeVarLong(partition.id().index());
-    writePrefix(output, partition.prefix());
-    output
-        .writeVarLong(partition.startOffset())
-        .writeVarLong(partition.nextStartOffset() - partition.startOffset())
-        .writeVarLong(partition.offsetsByGroup().size());
-    partition
-        .offsetsByGroup()
-        .forEach(
-            (group, committed) -> {
-              textWriter.accept(group);
-              output.writeVarLong(partition.prefix().endOffset() - committed.offset());
-              textWriter.accept(committed.metadata());
-              output.writeVarLong(committed.logOffset());
-            });
+  private static void writeColumn(ByteWriter output, ByteWriter column) {
+    byte[] bytes = Arrays.copyOf(column.getArray(), column.getSize());
+    output.writeVarLong(bytes.length).writeSized(ByteBuffer.wrap(Zstd.compress(bytes, ZSTD_LEVEL)));
+  }
+
+  private static ByteReader readColumn(ByteReader input) throws CorruptDataException {
+    int length = input.readVarInt();
+    ByteReader.checkLength(length, Position.MAX_BYTES);
+    try {
+      byte[] bytes = Zstd.decompress(input.readBytes(input.readVarInt()), length);
+      return new ByteReader(bytes, 0, bytes.length);
+    } catch (ZstdException e) {
+      throw new CorruptDataException("a Kafka position cannot be decompressed: " + e.getMessage());
+    }
   }
 
   private static void writeLeaders(ByteWriter output, LeaderHistory leaders) {
@@ -173,20 +167,134 @@ public final class CutCodec {
     }
   }
 
-  private static final class Decoder {
-    private final ByteReader input;
-    private final List<String> texts = new ArrayList<>();
+  /**
+   * Version 3 separates the groups' offsets from the other fields, and stores the offset of a
+   * commit relative to the group's previous one. Each column then repeats itself. The earlier
+   * versions have one column.
+   */
+  private static final class Encoder {
+    private final byte version;
+    private final ByteWriter output = new ByteWriter();
+    private final ByteWriter lags;
+    private final ByteWriter logOffsets;
 
-    Decoder(byte[] bytes) {
-      input = new ByteReader(bytes, 0, bytes.length);
+    /** Topics share settings, and partitions share topics and groups, so each is stored once. */
+    private final Map<String, Text> texts = new HashMap<>();
+
+    Encoder(byte version) {
+      this.version = version;
+      lags = version == VERSION_COMPRESSED ? new ByteWriter() : output;
+      logOffsets = version == VERSION_COMPRESSED ? new ByteWriter() : output;
+    }
+
+    byte[] writeState(CutState state) throws OversizedStateException {
+      var _ = writeText(state.clusterId());
+      output.writeVarLong(state.topics().size());
+      state.topics().forEach(this::writeTopic);
+      output.writeVarLong(state.partitions().size());
+      state.partitions().forEach(this::writePartition);
+      output.writeVarLong(state.offsetsLogs().size());
+      for (OffsetsLog log : state.offsetsLogs()) {
+        writePrefix(output, log.prefix());
+        output.writeVarLong(log.prefix().endOffset() - log.appliedOffset());
+      }
+      ByteWriter position = new ByteWriter().writeByte(version);
+      if (version == VERSION_COMPRESSED) {
+        requireFittingSize(output.getSize() + lags.getSize() + logOffsets.getSize());
+        List.of(output, lags, logOffsets).forEach(column -> writeColumn(position, column));
+      } else {
+        position.writeBytes(output.asByteBuffer());
+      }
+      return Arrays.copyOf(position.getArray(), position.getSize());
+    }
+
+    private void writeTopic(String name, Topic topic) {
+      var _ = writeText(name);
+      output
+          .writeLong(topic.id().getMostSignificantBits())
+          .writeLong(topic.id().getLeastSignificantBits())
+          .writeVarLong(topic.replicationFactor())
+          .writeVarLong(topic.settings().size());
+      topic
+          .settings()
+          .forEach(
+              (key, value) -> {
+                var _ = writeText(key);
+                var _ = writeText(value);
+              });
+    }
+
+    private void writePartition(Partition partition) {
+      var _ = writeText(partition.id().topic());
+      output.writeVarLong(partition.id().index());
+      writePrefix(output, partition.prefix());
+      output
+          .writeVarLong(partition.startOffset())
+          .writeVarLong(partition.nextStartOffset() - partition.startOffset())
+          .writeVarLong(partition.offsetsByGroup().size());
+      partition
+          .offsetsByGroup()
+          .forEach(
+              (name, committed) -> {
+                Text group = writeText(name);
+                long lag = partition.prefix().endOffset() - committed.offset();
+                lags.writeVarLong(version == VERSION_COMPRESSED ? encodeZigZag(lag) : lag);
+                var _ = writeText(committed.metadata());
+                logOffsets.writeVarLong(
+                    version == VERSION_COMPRESSED
+                        ? encodeZigZag(committed.logOffset() - group.lastLogOffset)
+                        : committed.logOffset());
+                group.lastLogOffset = committed.logOffset();
+              });
+      if (version != VERSION_WITHOUT_LEADERS) {
+        writeLeaders(output, partition.leaders());
+      }
+    }
+
+    private Text writeText(String value) {
+      Text text = texts.get(value);
+      if (text == null) {
+        text = new Text(value, texts.size() + 1);
+        texts.put(value, text);
+        output.writeVarLong(0).writeSized(UTF_8.encode(value));
+      } else {
+        output.writeVarLong(text.number);
+      }
+      return text;
+    }
+
+    private static long encodeZigZag(long value) {
+      return (value << 1) ^ (value >> 63);
+    }
+  }
+
+  /** A stored text. For the name of a group, also the offset of its last stored commit. */
+  private static final class Text {
+    final String value;
+    final int number;
+    long lastLogOffset;
+
+    Text(String value, int number) {
+      this.value = value;
+      this.number = number;
+    }
+  }
+
+  private static final class Decoder {
+    private final byte version;
+    private final ByteReader input;
+    private final ByteReader lags;
+    private final ByteReader logOffsets;
+    private final List<Text> texts = new ArrayList<>();
+
+    Decoder(byte version, ByteReader input, ByteReader lags, ByteReader logOffsets) {
+      this.version = version;
+      this.input = input;
+      this.lags = lags;
+      this.logOffsets = logOffsets;
     }
 
     CutState readState() throws CorruptDataException {
-      byte version = input.readByte();
-      if (version != VERSION && version != VERSION_WITHOUT_LEADERS) {
-        throw new CorruptDataException(
-            "a Kafka position has version " + version + "; upgrade the connector");
-      }
       String clusterId = readText();
       SortedMap<String, Topic> topics = new TreeMap<>();
       for (int count = input.readVarInt(); count > 0; count--) {
@@ -194,7 +302,7 @@ public final class CutCodec {
       }
       List<Partition> partitions = new ArrayList<>();
       for (int count = input.readVarInt(); count > 0; count--) {
-        partitions.add(readPartition(/* hasLeaders= */ version == VERSION));
+        partitions.add(readPartition());
       }
       List<OffsetsLog> offsetsLogs = new ArrayList<>();
       for (int count = input.readVarInt(); count > 0; count--) {
@@ -214,20 +322,27 @@ public final class CutCodec {
       return new Topic(id, replicationFactor, settings);
     }
 
-    private Partition readPartition(boolean hasLeaders) throws CorruptDataException {
+    private Partition readPartition() throws CorruptDataException {
       PartitionId id = new PartitionId(readText(), input.readVarInt());
       LogPrefix prefix = readPrefix();
       long startOffset = input.readVarLong();
       long nextStartOffset = startOffset + input.readVarLong();
       SortedMap<String, GroupOffset> offsetsByGroup = new TreeMap<>();
       for (int count = input.readVarInt(); count > 0; count--) {
+        Text group = readNumberedText();
+        long lag = lags.readVarLong();
+        String metadata = readText();
+        long logOffset = logOffsets.readVarLong();
+        if (version == VERSION_COMPRESSED) {
+          lag = decodeZigZag(lag);
+          logOffset = group.lastLogOffset + decodeZigZag(logOffset);
+          group.lastLogOffset = logOffset;
+        }
         offsetsByGroup.put(
-            readText(),
-            new GroupOffset(
-                prefix.endOffset() - input.readVarLong(), readText(), input.readVarLong()));
+            group.value, new GroupOffset(prefix.endOffset() - lag, metadata, logOffset));
       }
       LeaderHistory leaders =
-          !hasLeaders
+          version == VERSION_WITHOUT_LEADERS
               ? LeaderHistory.UNKNOWN
               : new LeaderHistory(
                   (int) (input.readVarLong() - 1),
@@ -253,10 +368,18 @@ public final class CutCodec {
       return new LogPrefix(endOffset, leaderEpoch, checksum, transactions);
     }
 
+    private static long decodeZigZag(long value) {
+      return (value >>> 1) ^ -(value & 1);
+    }
+
     private String readText() throws CorruptDataException {
+      return readNumberedText().value;
+    }
+
+    private Text readNumberedText() throws CorruptDataException {
       int index = input.readVarInt();
       if (index == 0) {
-        texts.add(UTF_8.decode(input.readSized()).toString());
+        texts.add(new Text(UTF_8.decode(input.readSized()).toString(), texts.size() + 1));
         return texts.getLast();
       }
       if (index > texts.size()) {

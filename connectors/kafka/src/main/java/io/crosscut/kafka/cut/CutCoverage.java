@@ -11,10 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Decides from a marker alone whether its cut has what a dependency names. */
 public final class CutCoverage implements MarkerContent {
   private final Map<Long, Partition> partitionsByStreamId = new HashMap<>();
+  private volatile @Nullable Map<Long, List<String>> groupsByHistory;
 
   public CutCoverage(CutState state) {
     for (Partition partition : state.partitions()) {
@@ -69,12 +72,12 @@ public final class CutCoverage implements MarkerContent {
       return false;
     }
     if (dependency instanceof PositionDependency position && namesGroupOffset(position)) {
-      return partition.offsetsByGroup().entrySet().stream()
-          .anyMatch(
-              group ->
-                  group.getValue().offset() >= position.position()
-                      && KafkaDependencies.computeGroupHistory(group.getKey())
-                          == (position.history() & ~KafkaDependencies.OBSERVED_GROUP_BIT));
+      Map<String, CutState.GroupOffset> offsets = partition.offsetsByGroup();
+      return getGroupsByHistory()
+          .getOrDefault(position.history() & ~KafkaDependencies.OBSERVED_GROUP_BIT, List.of())
+          .stream()
+          .map(offsets::get)
+          .anyMatch(committed -> committed != null && committed.offset() >= position.position());
     }
     return coversRecords(dependency, partition.prefix());
   }
@@ -114,6 +117,19 @@ public final class CutCoverage implements MarkerContent {
             || getRequiredEndOffset(dependency) <= partition.leaders().unprovenOffset()
         ? OptionalLong.empty()
         : OptionalLong.of(partition.leaders().unprovenBeforeMs());
+  }
+
+  private Map<Long, List<String>> getGroupsByHistory() {
+    Map<Long, List<String>> groups = groupsByHistory;
+    if (groups == null) {
+      groups =
+          partitionsByStreamId.values().stream()
+              .flatMap(partition -> partition.offsetsByGroup().keySet().stream())
+              .distinct()
+              .collect(Collectors.groupingBy(KafkaDependencies::computeGroupHistory));
+      groupsByHistory = groups;
+    }
+    return groups;
   }
 
   /** Returns whether {@code prefix} has the records and commits that {@code dependency} names. */

@@ -1,5 +1,6 @@
 package io.crosscut.kafka.cut;
 
+import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.platform.codec.ByteWriter;
@@ -30,9 +31,10 @@ public final class CutRecords {
     sendRecord(sink, streamIndex);
   }
 
-  public void writeState(RecordSink sink, CutState state) throws IOException {
+  /** Stores the marker's own bytes, because another release can encode its state differently. */
+  public void writeState(RecordSink sink, Marker marker) throws IOException {
     record.clear();
-    mutations.put(EMPTY_KEY, ByteBuffer.wrap(CutCodec.encodeState(state)));
+    mutations.put(EMPTY_KEY, ByteBuffer.wrap(marker.positions().getFirst().bytes()));
     sendRecord(sink, 0);
   }
 

@@ -3,7 +3,6 @@ package io.crosscut.kafka.source;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.crosscut.connector.source.Position;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.kafka.broker.ClusterClient.OffsetKind;
@@ -61,7 +60,7 @@ final class CutBuilder {
 
   /** Returns the state of a snapshot. The base is empty. */
   CutState buildSnapshot() throws IOException {
-    raiseToHighWatermarks(prefixes.readHighWatermarks());
+    raiseToHighWatermarks(prefixes.listHighWatermarks());
     prefixes.getPrefixes().forEach((log, prefix) -> appliedOffsets.put(log, prefix.endOffset()));
     return buildState(/* newLogStarts= */ null);
   }
@@ -70,11 +69,16 @@ final class CutBuilder {
    * Returns the cut that follows the base. Of the non-transactional offset commits, it has those
    * that existed when the base was closed. The other sources propose this cut after that, so they
    * have every effect that preceded those commits.
+   *
+   * @param isLayoutConfirmed whether the session has confirmed its leaders since the cut's epoch
+   *     ended, and since the observed commits were made
    */
-  CutState buildProposal() throws IOException {
+  CutState buildProposal(boolean isLayoutConfirmed) throws IOException {
     base.indexPrefixes().forEach((log, prefix) -> appliedOffsets.put(log, prefix.endOffset()));
-    // The session has read its layout since the cut's epoch ended.
-    LogBounds bounds = prefixes.fetchBounds();
+    LogBounds bounds =
+        isLayoutConfirmed
+            ? prefixes.fetchBounds()
+            : session.readFromConfirmedLeaders(prefixes::fetchBounds);
     raiseToHighWatermarks(bounds.highWatermarks());
     return buildState(bounds.logStarts());
   }
@@ -137,7 +141,7 @@ final class CutBuilder {
     Set<PositionDependency> rewoundGroups = new HashSet<>();
     groupOffsets.scanAllCommits(
         startOffsets,
-        session.getClient().readOffsets(startOffsets.keySet(), OffsetKind.HIGH_WATERMARK),
+        prefixes.readOffsetsLogEnds(),
         (_, commit, _) -> {
           CutState.GroupOffset included =
               groupOffsets.getOffsets(commit.partition()).get(commit.group());
@@ -171,7 +175,7 @@ final class CutBuilder {
     Map<PositionDependency, Long> lowestOffsets = new HashMap<>();
     groupOffsets.scanAllCommits(
         startOffsets,
-        session.getClient().readOffsets(startOffsets.keySet(), OffsetKind.HIGH_WATERMARK),
+        prefixes.readOffsetsLogEnds(),
         (log, commit, batch) -> {
           long appliedOffset = appliedOffsets.getOrDefault(log, 0L);
           if (commit.value() == null
@@ -401,11 +405,13 @@ final class CutBuilder {
   private CutState buildState(@Nullable Map<PartitionId, Long> newLogStarts) throws IOException {
     replayGroupOffsets();
     CutState state = describeState(newLogStarts);
-    if (CutCodec.encodeState(state).length <= Position.MAX_BYTES) {
+    try {
+      var _ = session.getStates().encodeState(state);
       return state;
+    } catch (CutCodec.OversizedStateException _) {
+      removeDeletedOffsets();
+      return describeState(newLogStarts);
     }
-    removeDeletedOffsets();
-    return describeState(newLogStarts);
   }
 
   /**
@@ -416,7 +422,7 @@ final class CutBuilder {
     Map<PartitionId, Long> startOffsets = listReplayStarts(/* includesUndecided= */ false);
     groupOffsets.scanAllCommits(
         startOffsets,
-        session.getClient().readOffsets(startOffsets.keySet(), OffsetKind.HIGH_WATERMARK),
+        prefixes.readOffsetsLogEnds(),
         (_, commit, batch) -> {
           if (commit.value() == null && !batch.hasTransactionalData()) {
             var _ = groupOffsets.applyCommit(commit);

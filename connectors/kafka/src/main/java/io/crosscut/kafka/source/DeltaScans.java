@@ -11,16 +11,25 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The progress through each partition from one marker towards later ones. */
 final class DeltaScans {
-  /** Receives each batch, with its stream and the prefix that precedes it. */
+  /** Receives each batch, with its stream and its partition. */
   @FunctionalInterface
   interface StreamVisitor {
-    void visitBatch(int streamIndex, LogBatch batch, LogPrefix before) throws IOException;
+    void visitBatch(int streamIndex, PartitionId partition, LogBatch batch) throws IOException;
   }
 
   private final List<LogPrefix> prefixes = new ArrayList<>();
+
+  /** The scans of the last call that have not finished, so that a call skips idle partitions. */
+  private final List<LogScan> unfinishedScans = new ArrayList<>();
+
+  /** Identifies what {@link #unfinishedScans} lead to. */
+  private @Nullable Object target;
+
+  private StreamVisitor visitor = (_, _, _) -> {};
 
   DeltaScans(CutState start) {
     start.partitions().forEach(partition -> prefixes.add(partition.prefix()));
@@ -30,18 +39,22 @@ final class DeltaScans {
   boolean readToCut(KafkaSession session, CutState end, int maxBytes, StreamVisitor visitor)
       throws IOException {
     session.requireSameCluster(end);
-    Map<PartitionId, Long> endOffsets = new HashMap<>();
-    for (int index = 0; index < end.partitions().size(); index++) {
-      CutState.Partition partition = end.partitions().get(index);
-      if (index == prefixes.size()) {
-        prefixes.add(LogPrefix.createAt(partition.startOffset()));
+    if (!end.equals(target)) {
+      Map<PartitionId, Long> endOffsets = new HashMap<>();
+      for (int index = 0; index < end.partitions().size(); index++) {
+        CutState.Partition partition = end.partitions().get(index);
+        if (index == prefixes.size()) {
+          prefixes.add(LogPrefix.createAt(partition.startOffset()));
+        }
+        if (prefixes.get(index).endOffset() > partition.prefix().endOffset()) {
+          throw new IOException("the cursor has passed the marker's end of " + partition.id());
+        }
+        endOffsets.put(partition.id(), partition.prefix().endOffset());
       }
-      if (prefixes.get(index).endOffset() > partition.prefix().endOffset()) {
-        throw new IOException("the cursor has passed the marker's end of " + partition.id());
-      }
-      endOffsets.put(partition.id(), partition.prefix().endOffset());
+      createScans(end, endOffsets);
+      target = end;
     }
-    if (!readToOffsets(session, end, endOffsets, maxBytes, visitor)) {
+    if (!advanceScans(session, maxBytes, visitor)) {
       return false;
     }
     for (int index = 0; index < end.partitions().size(); index++) {
@@ -68,21 +81,39 @@ final class DeltaScans {
       int maxBytes,
       StreamVisitor visitor)
       throws IOException {
-    List<LogScan> scans = new ArrayList<>();
-    for (CutState.Partition partition : known.partitions()) {
-      int streamIndex = scans.size();
-      scans.add(
-          new LogScan(
-              partition.id(),
-              prefixes.get(streamIndex),
-              endOffsets.getOrDefault(partition.id(), 0L),
-              LogScan.GapPolicy.FAIL,
-              (batch, before) -> visitor.visitBatch(streamIndex, batch, before)));
+    if (!endOffsets.equals(target)) {
+      createScans(known, endOffsets);
+      target = endOffsets;
     }
-    boolean isFinished = session.getReader().readBatches(scans, maxBytes);
-    for (int index = 0; index < scans.size(); index++) {
-      prefixes.set(index, scans.get(index).getPrefix());
+    return advanceScans(session, maxBytes, visitor);
+  }
+
+  private void createScans(CutState known, Map<PartitionId, Long> endOffsets) {
+    unfinishedScans.clear();
+    for (int index = 0; index < known.partitions().size(); index++) {
+      int streamIndex = index;
+      PartitionId partition = known.partitions().get(index).id();
+      long endOffset = endOffsets.getOrDefault(partition, 0L);
+      if (prefixes.get(index).endOffset() < endOffset) {
+        unfinishedScans.add(
+            new LogScan(
+                partition,
+                prefixes.get(index),
+                endOffset,
+                LogScan.GapPolicy.FAIL,
+                (batch, before) -> {
+                  visitor.visitBatch(streamIndex, partition, batch);
+                  prefixes.set(streamIndex, batch.extendPrefix(before));
+                }));
+      }
     }
+  }
+
+  private boolean advanceScans(KafkaSession session, int maxBytes, StreamVisitor newVisitor)
+      throws IOException {
+    visitor = newVisitor;
+    boolean isFinished = session.getReader().readBatches(unfinishedScans, maxBytes);
+    unfinishedScans.removeIf(LogScan::isFinished);
     return isFinished;
   }
 

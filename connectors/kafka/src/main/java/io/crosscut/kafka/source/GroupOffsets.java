@@ -13,8 +13,10 @@ import io.crosscut.kafka.cut.PartitionId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -40,13 +42,17 @@ final class GroupOffsets {
   private final Map<PartitionId, SortedMap<String, GroupOffset>> offsetsByPartition =
       new HashMap<>();
 
+  /** The offsets of all other partitions are shared with the base. */
+  private final Set<PartitionId> copiedPartitions = new HashSet<>();
+
   GroupOffsets(LogReader reader, CutState base) {
     this.reader = reader;
     for (CutState.Partition partition : base.partitions()) {
-      offsetsByPartition.put(partition.id(), new TreeMap<>(partition.offsetsByGroup()));
+      offsetsByPartition.put(partition.id(), partition.offsetsByGroup());
     }
   }
 
+  /** The caller must not modify the result. */
   SortedMap<String, GroupOffset> getOffsets(PartitionId partition) {
     return offsetsByPartition.computeIfAbsent(partition, _ -> new TreeMap<>());
   }
@@ -57,6 +63,10 @@ final class GroupOffsets {
     GroupOffset current = offsets.get(commit.group());
     if (current != null && current.logOffset() >= commit.logOffset()) {
       return false;
+    }
+    if (copiedPartitions.add(commit.partition())) {
+      offsets = new TreeMap<>(offsets);
+      offsetsByPartition.put(commit.partition(), offsets);
     }
     if (commit.value() == null) {
       offsets.remove(commit.group());

@@ -3,9 +3,11 @@ package io.crosscut.kafka.source;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
-import io.crosscut.kafka.cut.CutCodec;
+import io.crosscut.kafka.broker.LogBatch;
+import io.crosscut.kafka.broker.LogReader;
 import io.crosscut.kafka.cut.CutRecords;
 import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.OpenTransaction;
 import io.crosscut.kafka.cut.PartitionId;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,12 +26,16 @@ final class KafkaCursor implements SourceCursor {
    */
   private static final int POLL_PAUSE_FACTOR = 4;
 
+  /** The pause after an epoch without records. Each proposal fetches the first ones of a burst. */
+  private static final Duration IDLE_POLL_PAUSE = MAX_POLL_PAUSE;
+
   private final KafkaSource source;
   private final DeltaScans scans;
   private final CutRecords records = new CutRecords();
   private CutState reached;
   private Map<PartitionId, Long> highWatermarks = Map.of();
   private boolean isCaughtUp = true;
+  private boolean hasRecordsInEpoch;
   private long pauseNanos = MIN_POLL_PAUSE.toNanos();
   private long nextPollNanos = System.nanoTime();
 
@@ -51,7 +57,13 @@ final class KafkaCursor implements SourceCursor {
     if (isCaughtUp) {
       highWatermarks = scans.fetchHighWatermarks(session, reached);
     }
-    isCaughtUp = scans.readToOffsets(session, reached, highWatermarks, maxBytes, shipBatches(sink));
+    isCaughtUp =
+        scans.readToOffsets(
+            session,
+            reached,
+            highWatermarks,
+            maxBytes,
+            (streamIndex, _, batch) -> shipBatch(sink, streamIndex, batch));
     pauseNanos =
         Math.clamp(
             POLL_PAUSE_FACTOR * (System.nanoTime() - startNanos),
@@ -62,10 +74,18 @@ final class KafkaCursor implements SourceCursor {
 
   @Override
   public boolean readToMarker(Marker marker, int maxBytes, RecordSink sink) throws IOException {
-    CutState end = CutCodec.decodeMarker(marker);
-    if (!scans.readToCut(source.getSession(), end, maxBytes, shipBatches(sink))) {
+    KafkaSession session = source.getSession();
+    CutState end = source.decodeMarker(marker);
+    DeltaScans.StreamVisitor visitor =
+        (streamIndex, partition, batch) -> {
+          shipBatch(sink, streamIndex, batch);
+          // The marker is closed, so no closure reads this batch again.
+          session.getReader().discardBatchesBefore(partition, batch.header().nextOffset());
+        };
+    if (!scans.readToCut(session, end, maxBytes, visitor)) {
       return false;
     }
+    discardBatches(session.getReader(), end);
     for (int index = 0; index < end.partitions().size(); index++) {
       long startOffset = end.partitions().get(index).startOffset();
       boolean isNew = index >= reached.partitions().size();
@@ -74,17 +94,34 @@ final class KafkaCursor implements SourceCursor {
       }
     }
     if (!end.equals(reached)) {
-      records.writeState(sink, end);
+      records.writeState(sink, marker);
     }
     reached = end;
     // The agent sends the finished delta only after the poll of the next epoch has returned.
     isCaughtUp = true;
-    nextPollNanos = System.nanoTime() + pauseNanos;
+    nextPollNanos =
+        System.nanoTime() + (hasRecordsInEpoch ? pauseNanos : IDLE_POLL_PAUSE.toNanos());
+    hasRecordsInEpoch = false;
     return true;
   }
 
-  private DeltaScans.StreamVisitor shipBatches(RecordSink sink) {
-    return (streamIndex, batch, _) ->
-        records.writeBatch(sink, streamIndex, batch.header().lastOffset(), batch.bytes());
+  private void shipBatch(RecordSink sink, int streamIndex, LogBatch batch) throws IOException {
+    records.writeBatch(sink, streamIndex, batch.header().lastOffset(), batch.bytes());
+    hasRecordsInEpoch = true;
+  }
+
+  /** Frees the batches that neither a closure nor a delta after {@code end} reads. */
+  private static void discardBatches(LogReader reader, CutState end) {
+    for (CutState.Partition partition : end.partitions()) {
+      reader.discardBatchesBefore(partition.id(), partition.prefix().endOffset());
+    }
+    for (int index = 0; index < end.offsetsLogs().size(); index++) {
+      CutState.OffsetsLog log = end.offsetsLogs().get(index);
+      reader.discardBatchesBefore(
+          new PartitionId(PartitionId.OFFSETS_TOPIC, index),
+          log.prefix().listUndecided().stream()
+              .mapToLong(OpenTransaction::firstOffset)
+              .reduce(log.appliedOffset(), Math::min));
+    }
   }
 }

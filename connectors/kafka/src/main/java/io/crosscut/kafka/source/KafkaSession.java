@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.kafka.KafkaConfig;
+import io.crosscut.kafka.broker.BatchSpool;
 import io.crosscut.kafka.broker.ClusterClient;
 import io.crosscut.kafka.broker.ClusterLayout;
 import io.crosscut.kafka.broker.LogReader;
@@ -20,10 +21,11 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A source's connections to its cluster, with what it caches from them. Not thread-safe. */
 final class KafkaSession implements Closeable {
-  private static final long DEFAULT_CACHE_BYTES = 64 << 20;
+  static final long DEFAULT_CACHE_BYTES = 64 << 20;
   private static final Duration SETTINGS_MAX_AGE = Duration.ofSeconds(1);
 
   /** Lets a broker that has not yet applied a topic's creation catch up with the controller. */
@@ -32,18 +34,16 @@ final class KafkaSession implements Closeable {
   private final Supplier<KafkaConfig> config;
   private final ClusterClient client;
   private final LogReader reader;
+  private final RecentStates states = new RecentStates();
   private Map<String, SortedMap<String, String>> settingsByTopic = Map.of();
   private long settingsReadAtNanos;
   private boolean areLogsVerified;
 
-  KafkaSession(Supplier<KafkaConfig> config) throws IOException {
-    this(config, DEFAULT_CACHE_BYTES);
-  }
-
-  KafkaSession(Supplier<KafkaConfig> config, long cacheBytes) throws IOException {
+  KafkaSession(Supplier<KafkaConfig> config, long cacheBytes, @Nullable BatchSpool spool)
+      throws IOException {
     this.config = config;
     client = new ClusterClient(config.get());
-    reader = new LogReader(client, cacheBytes);
+    reader = new LogReader(client, cacheBytes, spool);
     try {
       var _ = refreshLayout();
     } catch (IOException | RuntimeException e) {
@@ -60,10 +60,23 @@ final class KafkaSession implements Closeable {
     return reader;
   }
 
+  RecentStates getStates() {
+    return states;
+  }
+
   ClusterLayout refreshLayout() throws IOException {
+    return client.refreshLayout(listTopics());
+  }
+
+  /** See {@link ClusterClient#readFromConfirmedLeaders}. */
+  <T> T readFromConfirmedLeaders(ClusterClient.LeaderRead<T> read) throws IOException {
+    return client.readFromConfirmedLeaders(listTopics(), read);
+  }
+
+  private Set<String> listTopics() {
     Set<String> topics = config.get().listBackedUpTopics();
     topics.add(PartitionId.OFFSETS_TOPIC);
-    return client.refreshLayout(topics);
+    return topics;
   }
 
   /**
@@ -123,6 +136,7 @@ final class KafkaSession implements Closeable {
 
   @Override
   public void close() {
+    reader.close();
     client.close();
   }
 

@@ -76,7 +76,7 @@ final class KafkaSnapshot implements SourceSnapshot {
   @Override
   public boolean readRecords(int maxBytes, RecordSink sink) throws IOException {
     if (streamIndex < 0) {
-      records.writeState(sink, state);
+      records.writeState(sink, marker);
     }
     if (isStreamFinished) {
       streamIndex++;
@@ -145,7 +145,7 @@ final class KafkaSnapshot implements SourceSnapshot {
       try {
         if (session == null) {
           // A snapshot uses each batch once.
-          session = new KafkaSession(config, /* cacheBytes= */ 0);
+          session = new KafkaSession(config, /* cacheBytes= */ 0, /* spool= */ null);
         }
         session.requireSameCluster(state);
         boolean isFinished = session.getReader().readBatches(List.of(scan), maxBytes);

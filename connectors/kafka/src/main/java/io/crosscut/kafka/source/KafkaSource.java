@@ -10,6 +10,7 @@ import io.crosscut.connector.source.CommittedSource;
 import io.crosscut.connector.source.ContentInspection;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
+import io.crosscut.connector.source.ScratchStorage;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
@@ -17,6 +18,7 @@ import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.kafka.KafkaConfig;
+import io.crosscut.kafka.broker.BatchSpool;
 import io.crosscut.kafka.broker.ClusterClient;
 import io.crosscut.kafka.broker.ClusterLayout;
 import io.crosscut.kafka.cut.CutCodec;
@@ -25,10 +27,12 @@ import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.cut.LeaderHistory;
 import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.PartitionId;
+import io.crosscut.platform.Disk;
 import io.crosscut.platform.codec.CorruptDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,6 +55,7 @@ public final class KafkaSource
         ContentInspection,
         CutClosure,
         EndObserver,
+        ScratchStorage,
         ServerInspection,
         TopologyBinding {
   /** For this long after a possible loss, a client is assumed to hold a lost record's offset. */
@@ -61,11 +66,18 @@ public final class KafkaSource
   private @Nullable KafkaSession session;
   private @Nullable Marker newestMarker;
   private @Nullable CommittedSource committed;
+  private @Nullable BatchSpool spool;
+  private @Nullable Position lastObservedEnds;
   private long proposedAtMs;
   private boolean isLayoutObserved;
 
   public KafkaSource(Supplier<KafkaConfig> config) {
     this.config = config;
+  }
+
+  @Override
+  public void setScratchFile(Disk disk, Path file) {
+    spool = new BatchSpool(disk, file);
   }
 
   @Override
@@ -118,13 +130,13 @@ public final class KafkaSource
     if (firstEpoch > lastEpoch) {
       return List.of();
     }
-    if (!isLayoutObserved) {
-      var _ = getSession().refreshLayout();
-    }
+    boolean isLayoutConfirmed = isLayoutObserved;
     isLayoutObserved = false;
     proposedAtMs = System.currentTimeMillis();
-    CutState state = new CutBuilder(getSession(), decodeStart(previous)).buildProposal();
-    Marker marker = CutCodec.encodeMarker(lastEpoch, state, getStreamCount());
+    CutState state =
+        new CutBuilder(getSession(), decodeMarker(requireStart(previous)))
+            .buildProposal(isLayoutConfirmed);
+    Marker marker = encodeMarker(lastEpoch, state, getStreamCount());
     newestMarker = marker;
     return LongStream.rangeClosed(firstEpoch, lastEpoch)
         .mapToObj(epoch -> new Marker(epoch, marker.positions()))
@@ -132,22 +144,20 @@ public final class KafkaSource
   }
 
   /**
-   * Returns the high watermark of each offsets log, in 8 bytes. It then reads the layout, which the
-   * proposal that follows need not read again.
+   * Returns the high watermark of each offsets log, in 8 bytes. The proposal needs leaders that
+   * were confirmed after the observed commits. Those of this call were, if no commit is new.
    */
   @Override
   public Position observeEnds() throws IOException {
-    while (true) {
-      ClusterLayout layout = getSession().getClient().getLayout();
-      Position ends = readOffsetsLogEnds(layout);
-      if (getSession().refreshLayout().equals(layout)) {
-        isLayoutObserved = true;
-        return ends;
-      }
-    }
+    isLayoutObserved = false;
+    Position ends = getSession().readFromConfirmedLeaders(this::readOffsetsLogEnds);
+    isLayoutObserved = ends.equals(lastObservedEnds);
+    lastObservedEnds = ends;
+    return ends;
   }
 
-  private Position readOffsetsLogEnds(ClusterLayout layout) throws IOException {
+  private Position readOffsetsLogEnds() throws IOException {
+    ClusterLayout layout = getSession().getClient().getLayout();
     List<PartitionId> logs =
         layout.listPartitions().stream().filter(PartitionId::isOffsetsLog).toList();
     ByteBuffer ends = ByteBuffer.allocate(logs.size() * Long.BYTES);
@@ -166,8 +176,8 @@ public final class KafkaSource
       endOffsets.put(new PartitionId(PartitionId.OFFSETS_TOPIC, index), ends.get(index));
     }
     CutState state =
-        new CutBuilder(getSession(), CutCodec.decodeMarker(proposed)).buildWithCommits(endOffsets);
-    return CutCodec.encodeMarker(proposed.epoch(), state, proposed.positions().size());
+        new CutBuilder(getSession(), decodeMarker(proposed)).buildWithCommits(endOffsets);
+    return encodeMarker(proposed.epoch(), state, proposed.positions().size());
   }
 
   /** Returns the newest proposal, or else the high watermarks. */
@@ -216,7 +226,7 @@ public final class KafkaSource
 
   @Override
   public SourceCursor openCursor(@Nullable Marker marker) throws IOException {
-    return new KafkaCursor(this, decodeStart(marker));
+    return new KafkaCursor(this, CutCodec.decodeMarker(requireStart(marker)));
   }
 
   /** Each topic's own retention bounds the backlog, so production always wins (rule 13). */
@@ -243,13 +253,13 @@ public final class KafkaSource
 
   @Override
   public DependencyCursor openDependencyCursor(Marker start, Marker end) throws IOException {
-    return new TokenCursor(this, CutCodec.decodeMarker(start), CutCodec.decodeMarker(end));
+    return new TokenCursor(this, decodeMarker(start), decodeMarker(end));
   }
 
   @Override
   public MarkerExtension extendMarker(Marker proposed, List<ExternalDependency> required)
       throws IOException {
-    CutState state = CutCodec.decodeMarker(proposed);
+    CutState state = decodeMarker(proposed);
     CutCoverage coverage = new CutCoverage(state);
     List<ExternalDependency> uncovered =
         required.stream().filter(dependency -> !coverage.coversDependency(dependency)).toList();
@@ -263,7 +273,7 @@ public final class KafkaSource
     return new MarkerExtension(
         uncovered.isEmpty()
             ? proposed
-            : CutCodec.encodeMarker(proposed.epoch(), extended, proposed.positions().size()),
+            : encodeMarker(proposed.epoch(), extended, proposed.positions().size()),
         missing,
         Stream.concat(
                 unobserved.stream(),
@@ -280,8 +290,8 @@ public final class KafkaSource
    */
   private List<ExternalDependency> listUnverifiable(
       CutState state, CutCoverage coverage, List<ExternalDependency> required) throws IOException {
-    List<ExternalDependency> onRewoundGroups =
-        new CutBuilder(getSession(), state).selectRewoundGroups(required);
+    Set<ExternalDependency> onRewoundGroups =
+        Set.copyOf(new CutBuilder(getSession(), state).selectRewoundGroups(required));
     long sinceMs = proposedAtMs - LOST_TOKEN_LIFETIME.toMillis();
     return required.stream()
         .filter(
@@ -316,9 +326,18 @@ public final class KafkaSource
   /** Connects if necessary. */
   KafkaSession getSession() throws IOException {
     if (session == null) {
-      session = new KafkaSession(config);
+      session = new KafkaSession(config, KafkaSession.DEFAULT_CACHE_BYTES, spool);
     }
     return session;
+  }
+
+  CutState decodeMarker(Marker marker) throws IOException {
+    return getSession().getStates().decodeState(marker.positions().getFirst());
+  }
+
+  private Marker encodeMarker(long epoch, CutState state, int streamCount) throws IOException {
+    return CutCodec.createMarker(
+        epoch, state, getSession().getStates().encodeState(state), streamCount);
   }
 
   /** A changed {@code max_partitions} takes effect when the topology has it. */
@@ -333,11 +352,11 @@ public final class KafkaSource
     return new CutBuilder(getSession(), CutState.createEmpty(clusterId)).buildSnapshot();
   }
 
-  private static CutState decodeStart(@Nullable Marker marker) throws IOException {
+  private static Marker requireStart(@Nullable Marker marker) throws IOException {
     if (marker == null) {
       throw new SourceTrimmedException("a Kafka source starts with a snapshot");
     }
-    return CutCodec.decodeMarker(marker);
+    return marker;
   }
 
   private static long sumEndOffsets(Position position) {

@@ -86,6 +86,11 @@ final class PrefixSet {
 
   /** Adds the partitions that were created meanwhile, and reads the end of every log. */
   Map<PartitionId, Long> readHighWatermarks() throws IOException {
+    return session.readFromConfirmedLeaders(this::fetchBounds).highWatermarks();
+  }
+
+  /** Acts like {@link #readHighWatermarks}, but fetches no record, because most will be skipped. */
+  Map<PartitionId, Long> listHighWatermarks() throws IOException {
     var _ = session.refreshLayout();
     addNewPartitions();
     Map<PartitionId, Long> highWatermarks =
@@ -103,6 +108,13 @@ final class PrefixSet {
     LogBounds bounds = session.getReader().fetchBounds(prefixes);
     requirePrefixesBelow(bounds.highWatermarks());
     return bounds;
+  }
+
+  /** Reads the end of each offsets log, and fetches its newest records. */
+  Map<PartitionId, Long> readOffsetsLogEnds() throws IOException {
+    Map<PartitionId, LogPrefix> logs = new HashMap<>(prefixes);
+    logs.keySet().removeIf(id -> !id.isOffsetsLog());
+    return session.getReader().fetchBounds(logs).highWatermarks();
   }
 
   private void addNewPartitions() throws IOException {

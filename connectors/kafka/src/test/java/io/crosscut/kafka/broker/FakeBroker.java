@@ -14,19 +14,24 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -41,6 +46,14 @@ final class FakeBroker implements Closeable {
   volatile Uuid topicId = new Uuid(1, 2);
   volatile LongSupplier highWatermark = () -> 0;
   volatile Function<FetchRequest, FetchResponseData> fetchHandler = _ -> new FetchResponseData();
+
+  /** Whether the partition's leader also leads an offsets log. */
+  volatile boolean hasOffsetsLog;
+
+  volatile long offsetsLogEnd;
+
+  /** Runs on the connection's thread, before the request is answered. */
+  volatile Consumer<ApiKeys> requestListener = _ -> {};
 
   /** Closes each connection at its next request. */
   volatile boolean isDown;
@@ -59,9 +72,12 @@ final class FakeBroker implements Closeable {
   }
 
   static ClusterClient createClient(FakeBroker... bootstrapServers) throws IOException {
+    return new ClusterClient(createConfig(bootstrapServers));
+  }
+
+  static KafkaConfig createConfig(FakeBroker... bootstrapServers) {
     List<Address> addresses = Arrays.stream(bootstrapServers).map(FakeBroker::getAddress).toList();
-    return new ClusterClient(
-        new KafkaConfig("bus", null, addresses, List.of(PARTITION.topic()), 8, null, null));
+    return new KafkaConfig("bus", null, addresses, List.of(PARTITION.topic()), 8, null, null);
   }
 
   /** Reports {@code inSync} as the unfenced brokers and in-sync replicas, with the leader first. */
@@ -111,6 +127,7 @@ final class FakeBroker implements Closeable {
           return;
         }
         RequestHeader header = RequestHeader.parse(body);
+        requestListener.accept(header.apiKey());
         byte[] response =
             Utils.toArray(
                 RequestUtils.serialize(
@@ -140,11 +157,14 @@ final class FakeBroker implements Closeable {
                   ApiVersionsResponse.filterApis(ApiMessageType.ListenerType.BROKER, false, false));
       case MetadataRequest _ -> describeView();
       case ListOffsetsRequest request ->
-          describeOffset(
-              request.topics().getFirst().partitions().getFirst().timestamp()
-                      == ListOffsetsRequest.EARLIEST_TIMESTAMP
-                  ? 0
-                  : highWatermark.getAsLong());
+          new ListOffsetsResponseData()
+              .setTopics(request.topics().stream().map(this::describeOffset).toList());
+      case DescribeConfigsRequest _ ->
+          new DescribeConfigsResponseData()
+              .setResults(
+                  List.of(
+                      new DescribeConfigsResponseData.DescribeConfigsResult()
+                          .setResourceName(PARTITION.topic())));
       case FetchRequest request -> fetchHandler.apply(request);
       default -> throw new UnsupportedOperationException(header.toString());
     };
@@ -176,18 +196,29 @@ final class FakeBroker implements Closeable {
                             .setReplicaNodes(List.of(0, 1, 2))
                             .setIsrNodes(
                                 current.inSync.stream().map(broker -> broker.brokerId).toList()))));
+    if (hasOffsetsLog) {
+      metadata
+          .topics()
+          .add(
+              metadata
+                  .topics()
+                  .find(PARTITION.topic())
+                  .duplicate()
+                  .setName(PartitionId.OFFSETS_TOPIC)
+                  .setTopicId(new Uuid(5, 6)));
+    }
     return metadata;
   }
 
-  private static ListOffsetsResponseData describeOffset(long offset) {
-    return new ListOffsetsResponseData()
-        .setTopics(
-            List.of(
-                new ListOffsetsResponseData.ListOffsetsTopicResponse()
-                    .setName(PARTITION.topic())
-                    .setPartitions(
-                        List.of(
-                            new ListOffsetsResponseData.ListOffsetsPartitionResponse()
-                                .setOffset(offset)))));
+  private ListOffsetsResponseData.ListOffsetsTopicResponse describeOffset(
+      ListOffsetsRequestData.ListOffsetsTopic topic) {
+    long offset = 0;
+    if (topic.partitions().getFirst().timestamp() != ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+      offset = topic.name().equals(PARTITION.topic()) ? highWatermark.getAsLong() : offsetsLogEnd;
+    }
+    return new ListOffsetsResponseData.ListOffsetsTopicResponse()
+        .setName(topic.name())
+        .setPartitions(
+            List.of(new ListOffsetsResponseData.ListOffsetsPartitionResponse().setOffset(offset)));
   }
 }

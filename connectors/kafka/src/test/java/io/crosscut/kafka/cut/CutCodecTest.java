@@ -3,12 +3,16 @@ package io.crosscut.kafka.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.connector.source.Marker;
 import io.crosscut.platform.codec.CorruptDataException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -24,6 +28,13 @@ class CutCodecTest {
       "020007636c757374657201000370617900000000000000010000000000000002030100016b000176"
           + "010201ac0203feffffff0f0107040a010a0a0200056168656164ffffffffffffffffff0100000800"
           + "06626568696e64320002c3a905030ae80204010900000003";
+
+  /** The columns are in zstd frames with one uncompressed block each. */
+  private static final String VERSION_3 =
+      "035a6328b52ffd205ad102000007636c757374657201000370617900000000000000010000000000"
+          + "000002030100016b000176010201ac0203feffffff0f0107040a010a0a0200056168656164000000"
+          + "06626568696e640002c3a9030ae80204010900000003020b28b52ffd20021100000164020b28b52f"
+          + "fd2002110000100a";
 
   private static final CutState STATE =
       new CutState(
@@ -63,8 +74,63 @@ class CutCodecTest {
   }
 
   @Test
+  void compressedFormIsRead() throws IOException {
+    assertThat(CutCodec.decodeState(HexFormat.of().parseHex(VERSION_3))).isEqualTo(STATE);
+  }
+
+  @Test
+  void stateOf4096PartitionsAnd1000GroupsFitsIntoAMarker() throws IOException {
+    CutState state = createLargeState(1000);
+
+    Marker marker = CutCodec.encodeMarker(1, state, 4096);
+
+    assertThat(CutCodec.decodeMarker(marker)).isEqualTo(state);
+    assertThat(marker.countPositionBytes()).isLessThan(250_000);
+  }
+
+  /** Its compressed form would fit, but several decoded copies would exhaust an agent's heap. */
+  @Test
+  void limitAppliesBeforeCompression() {
+    assertThatThrownBy(() -> CutCodec.encodeState(createLargeState(3000)))
+        .hasMessageContaining("delete unused consumer groups");
+  }
+
+  @Test
   void everyTruncationIsReported() {
-    byte[] bytes = CutCodec.encodeState(STATE);
+    List.of(VERSION_2, VERSION_3)
+        .forEach(form -> assertTruncationsAreReported(HexFormat.of().parseHex(form)));
+  }
+
+  /** Each group consumes one of 64 topics with 64 partitions, and lags by up to 5,000 records. */
+  private static CutState createLargeState(int groupCount) {
+    SplittableRandom random = new SplittableRandom(1);
+    long[] logOffsets = random.longs(groupCount, 0, 1L << 32).toArray();
+    SortedMap<String, CutState.Topic> topics = new TreeMap<>();
+    List<CutState.Partition> partitions = new ArrayList<>();
+    for (int index = 0; index < 4096; index++) {
+      PartitionId id = new PartitionId("topic-" + index / 64, index % 64);
+      topics.put(id.topic(), STATE.topics().get("pay"));
+      long endOffset = random.nextLong(5000, 1L << 32);
+      SortedMap<String, CutState.GroupOffset> offsets = new TreeMap<>();
+      for (int group = index / 64; group < groupCount; group += 64) {
+        offsets.put(
+            "group-" + group,
+            new CutState.GroupOffset(
+                endOffset - random.nextInt(-10, 5000), "", logOffsets[group] + index * 37 % 64));
+      }
+      partitions.add(
+          new CutState.Partition(
+              id,
+              new LogPrefix(endOffset, 3, random.nextInt(), List.of()),
+              endOffset / 2,
+              endOffset / 2,
+              offsets,
+              new LeaderHistory(index % 3, 3, 0, 0)));
+    }
+    return new CutState("cluster", topics, partitions, STATE.offsetsLogs());
+  }
+
+  private static void assertTruncationsAreReported(byte[] bytes) {
     for (int length = 0; length < bytes.length; length++) {
       byte[] truncated = Arrays.copyOf(bytes, length);
       assertThatThrownBy(() -> CutCodec.decodeState(truncated))
