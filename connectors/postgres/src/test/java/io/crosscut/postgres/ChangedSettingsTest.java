@@ -135,7 +135,8 @@ class ChangedSettingsTest {
         PrimarySession.openSession(
             TestBackup.createConfig(cluster, directory, 60_000),
             server.getAddress(),
-            new SystemClock())) {
+            new SystemClock(),
+            new SystemDisk())) {
       for (long lsn = WalPosition.decodeMarker(start).lsn(); lsn < endLsn; ) {
         byte[] wal =
             new byte

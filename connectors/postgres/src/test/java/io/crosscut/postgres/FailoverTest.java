@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
-import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.postgres.source.PostgresSource;
 import io.crosscut.postgres.wal.WalPosition;
+import io.crosscut.servers.ServerProcess;
 import io.crosscut.servers.postgres.PostgresCluster;
 import io.crosscut.servers.postgres.PostgresCluster.Replication;
 import io.crosscut.servers.postgres.PostgresServer;
@@ -344,7 +344,38 @@ class FailoverTest {
   void deposedPrimaryWithAnotherSynchronousReplicaGetsNoFurtherMarker() throws Exception {
     startCluster(2, Replication.SYNCHRONOUS);
     backup.close();
-    // While this clock stands still, the agent neither polls a server nor takes one for silent.
+    try (PostgresSource source = createSourceWithStoppedClock()) {
+      Marker previous = source.placeMarkers(1, 1, backup.lastMarker).getFirst();
+
+      cluster.listReplicas().getFirst().promote();
+
+      primary.executeSql("INSERT INTO payment VALUES (1)");
+      assertThatThrownBy(() -> source.placeMarkers(2, 2, previous)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void extensionWaitsForNoReplica() throws Exception {
+    startCluster(1, Replication.ASYNCHRONOUS);
+    backup.close();
+    ServerProcess replica = cluster.listReplicas().getFirst().getProcess();
+    try (PostgresSource source = createSourceWithStoppedClock();
+        TrackedClient writer = new TrackedClient(primary)) {
+      Marker proposed = source.placeMarkers(1, 1, backup.lastMarker).getFirst();
+      PositionDependency commit = writer.executeSql("INSERT INTO payment VALUES (1)");
+      replica.pause();
+
+      Marker extended = source.extendMarker(proposed, List.of(commit)).marker();
+
+      assertThat(WalPosition.decodeMarker(extended).lsn())
+          .isGreaterThanOrEqualTo(commit.position());
+    } finally {
+      replica.resume();
+    }
+  }
+
+  /** This source neither polls a server nor takes one for silent. */
+  private PostgresSource createSourceWithStoppedClock() {
     Clock clock =
         new Clock() {
           @Override
@@ -362,16 +393,9 @@ class FailoverTest {
             return 0;
           }
         };
-    try (Source source =
+    return (PostgresSource)
         new PostgresConnector()
-            .createSource(() -> backup.view, TestBackup.SOURCE_NAME, clock, new SystemDisk())) {
-      Marker previous = source.placeMarkers(1, 1, backup.lastMarker).getFirst();
-
-      cluster.listReplicas().getFirst().promote();
-
-      primary.executeSql("INSERT INTO payment VALUES (1)");
-      assertThatThrownBy(() -> source.placeMarkers(2, 2, previous)).isInstanceOf(IOException.class);
-    }
+            .createSource(() -> backup.view, TestBackup.SOURCE_NAME, clock, new SystemDisk());
   }
 
   private void startCluster(int replicaCount, Replication replication, String... settings)

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.crosscut.connector.external.ServerInspection.Finding;
+import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.platform.Disk;
+import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.ForwardingDisk;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
@@ -15,8 +17,11 @@ import io.crosscut.postgres.source.PostgresSource;
 import io.crosscut.servers.postgres.PostgresCluster;
 import io.crosscut.servers.postgres.PostgresServer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a failing, frozen or killed agent costs the server. */
 @Timeout(600)
@@ -31,6 +38,16 @@ class ProductionLoadTest {
   private static final String SENDER_QUERY = "SELECT count(*) FROM pg_stat_replication";
   private static final String BACKUP_QUERY =
       "SELECT array_agg(pid) FROM pg_stat_progress_basebackup WHERE phase LIKE '%checkpoint%'";
+
+  private static final String SUMMARY_QUERY = "SELECT sum(hashtext(id || memo)) FROM payment";
+
+  /** Each one affects the second file of the spool. */
+  enum SpoolFault {
+    NONE,
+    LITTLE_SPACE,
+    WRITE_ERROR,
+    FLIPPED_BIT
+  }
 
   @TempDir Path directory;
   private PostgresCluster cluster;
@@ -87,6 +104,33 @@ class ProductionLoadTest {
   }
 
   @Test
+  void backlogIsShippedWithoutStreamingItAgain() throws Exception {
+    Marker backlogEnd = scanBacklog(SpoolFault.NONE);
+
+    server.executeSql("ALTER ROLE " + PostgresCluster.BACKUP_USER + " NOREPLICATION");
+
+    assertThat(directory.resolve("spool")).isEmptyDirectory();
+    assertThat(backup.startCopy(backup.saveCut(backlogEnd)).queryValue(SUMMARY_QUERY))
+        .isEqualTo(server.queryValue(SUMMARY_QUERY));
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void backlogIsStreamedAgainIfItsSpoolFails(SpoolFault fault) throws Exception {
+    Marker backlogEnd = scanBacklog(fault);
+    Marker start = backup.lastMarker;
+
+    backup.saveCut(backlogEnd);
+
+    List<byte[]> records = backup.listRecords(backlogEnd);
+    try (PostgresSource other = backup.createSource()) {
+      assertThat(records.subList(backup.listRecords(start).size(), records.size()))
+          .usingElementComparator(Arrays::compare)
+          .isEqualTo(TestBackup.readDelta(other.openCursor(start), backlogEnd));
+    }
+  }
+
+  @Test
   void newBaseBackupEndsOneThatStillWaitsForItsCheckpoint() throws Exception {
     server.pauseBackgroundProcess("checkpointer");
     FutureTask<?> abandoned = startSnapshot(backup.source);
@@ -129,6 +173,51 @@ class ProductionLoadTest {
       Set<String> idleTimes = new HashSet<>();
       server.waitUntil(() -> idleTimes.add(server.queryValue(idleQuery)) && idleTimes.size() == 3);
     }
+  }
+
+  /** Returns a marker after about 30 MB of WAL that is searched for tokens, but not shipped. */
+  private Marker scanBacklog(SpoolFault fault) throws Exception {
+    backup.seedSource();
+    backup.replaceAgent(createSpoolDisk(fault));
+    server.executeSql(
+        "CREATE TABLE payment AS SELECT id, repeat(md5(id::text), 30) AS memo"
+            + " FROM generate_series(1, 30000) id");
+    Marker end = backup.proposeMarker();
+    backup.readDependencies(backup.lastMarker, end);
+    return end;
+  }
+
+  private static Disk createSpoolDisk(SpoolFault fault) {
+    return new ForwardingDisk(new SystemDisk()) {
+      private int fileCount;
+
+      @Override
+      public long getFreeBytes(Path path) {
+        return fault == SpoolFault.LITTLE_SPACE ? 600L << 20 : 100L << 30;
+      }
+
+      @Override
+      public DiskFile openForWriting(Path path) throws IOException {
+        boolean isFaulty = ++fileCount == 2;
+        return new ForwardingFile(super.openForWriting(path)) {
+          @Override
+          public void write(ByteBuffer source, long offset) throws IOException {
+            if (isFaulty && fault != SpoolFault.NONE && fault != SpoolFault.FLIPPED_BIT) {
+              throw new IOException("No space left on device");
+            }
+            super.write(source, offset);
+          }
+
+          @Override
+          public void read(ByteBuffer destination, long offset) throws IOException {
+            super.read(destination, offset);
+            if (isFaulty && fault == SpoolFault.FLIPPED_BIT) {
+              destination.put(1000, (byte) (destination.get(1000) ^ 1));
+            }
+          }
+        };
+      }
+    };
   }
 
   private static FutureTask<?> startSnapshot(Source source) {

@@ -16,6 +16,7 @@ import io.crosscut.connector.source.StagedUploads;
 import io.crosscut.connector.source.UploadListing;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.platform.Address;
+import io.crosscut.platform.Disk;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.postgres.source.PostgresSource;
@@ -121,15 +122,22 @@ final class TestBackup implements Closeable {
 
   /** Returns the source of another agent. */
   PostgresSource createSource() {
+    return createSource(new SystemDisk());
+  }
+
+  private PostgresSource createSource(Disk disk) {
     return (PostgresSource)
-        new PostgresConnector()
-            .createSource(() -> view, SOURCE_NAME, new SystemClock(), new SystemDisk());
+        new PostgresConnector().createSource(() -> view, SOURCE_NAME, new SystemClock(), disk);
   }
 
   /** Continues at the last marker with a new process. */
   void replaceAgent() throws IOException {
+    replaceAgent(new SystemDisk());
+  }
+
+  void replaceAgent(Disk disk) throws IOException {
     source.close();
-    source = createSource();
+    source = createSource(disk);
     records.subList(recordCounts.get(lastMarker), records.size()).clear();
     cursor = source.openCursor(lastMarker);
   }

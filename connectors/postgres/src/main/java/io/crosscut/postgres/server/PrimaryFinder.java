@@ -36,6 +36,9 @@ public final class PrimaryFinder implements Closeable {
 
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
+  /** Longer than an epoch, because a poll in flight would delay the next confirmation. */
+  private static final long CONFIRMED_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
   /** A server logs each refused connection. */
   private static final long RECONNECT_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
@@ -121,6 +124,10 @@ public final class PrimaryFinder implements Closeable {
     private void recordAnswer(long search, long answer, String message)
         throws InterruptedException {
       synchronized (PrimaryFinder.this) {
+        long intervalNanos =
+            answer == REPLICA && answeredConfirmation != askedConfirmation
+                ? CONFIRMED_INTERVAL_NANOS
+                : POLL_INTERVAL_NANOS;
         answeredSearch = search;
         answeredConfirmation = askedConfirmation;
         timeline = answer;
@@ -128,7 +135,7 @@ public final class PrimaryFinder implements Closeable {
         PrimaryFinder.this.notifyAll();
         long dueNanos =
             clock.getMonotonicNanos()
-                + (answer == FAILED ? RECONNECT_INTERVAL_NANOS : POLL_INTERVAL_NANOS);
+                + (answer == FAILED ? RECONNECT_INTERVAL_NANOS : intervalNanos);
         if (answer != FAILED) {
           askedAtNanos = dueNanos;
         }
@@ -136,6 +143,9 @@ public final class PrimaryFinder implements Closeable {
           NANOSECONDS.timedWait(PrimaryFinder.this, dueNanos - clock.getMonotonicNanos());
         }
         askedConfirmation = confirmationCount;
+        if (answer != FAILED && clock.getMonotonicNanos() - dueNanos < 0) {
+          askedAtNanos = clock.getMonotonicNanos();
+        }
         if (Thread.interrupted()) {
           throw new InterruptedException();
         }
@@ -208,6 +218,11 @@ public final class PrimaryFinder implements Closeable {
                     && clock.getMonotonicNanos() - watcher.askedAtNanos <= SILENCE_NANOS)) {
       awaitAnswer();
     }
+    return getNewestTimeline();
+  }
+
+  /** Returns the newest timeline in the servers' last answers. */
+  public synchronized long getNewestTimeline() {
     return findNewestPrimary().map(primary -> primary.timeline).orElse(REPLICA);
   }
 

@@ -2,6 +2,7 @@ package io.crosscut.postgres.server;
 
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Clock;
+import io.crosscut.platform.Disk;
 import io.crosscut.postgres.PostgresConfig;
 import io.crosscut.postgres.wal.Lsn;
 import io.crosscut.postgres.wal.TimelineHistory;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections to one run of a primary. A restart of the server ends the SQL connection and so
@@ -77,6 +79,7 @@ public final class PrimarySession implements WalInput, Closeable {
 
   private final PostgresConfig config;
   private final Clock clock;
+  private final Disk disk;
   private final SqlConnection sql;
   private final SecureRandom random = new SecureRandom();
   private final long systemIdentifier;
@@ -88,6 +91,8 @@ public final class PrimarySession implements WalInput, Closeable {
   /** The most recently read one is first. */
   private final List<OpenStream> streams = new CopyOnWriteArrayList<>();
 
+  private long unshippedLsn = Long.MAX_VALUE;
+  private boolean hasSpoolFailed;
   private long streamsCheckedAtNanos;
   private Probe lastProbe;
   private long lastProbeAtNanos;
@@ -95,21 +100,23 @@ public final class PrimarySession implements WalInput, Closeable {
   private int maxReplicaCount;
 
   /** Connects, and commits a first probe. */
-  public static PrimarySession openSession(PostgresConfig config, Address address, Clock clock)
-      throws IOException {
+  public static PrimarySession openSession(
+      PostgresConfig config, Address address, Clock clock, Disk disk) throws IOException {
     SqlConnection sql = ServerConnections.openSqlConnection(config, address);
     try {
-      return new PrimarySession(config, sql, clock);
+      return new PrimarySession(config, sql, clock, disk);
     } catch (IOException | RuntimeException e) {
       sql.close();
       throw e;
     }
   }
 
-  private PrimarySession(PostgresConfig config, SqlConnection sql, Clock clock) throws IOException {
+  private PrimarySession(PostgresConfig config, SqlConnection sql, Clock clock, Disk disk)
+      throws IOException {
     this.config = config;
     this.sql = sql;
     this.clock = clock;
+    this.disk = disk;
     List<String> row = sql.queryRow(IDENTITY_QUERY);
     systemIdentifier = Long.parseLong(row.get(0));
     format =
@@ -183,6 +190,12 @@ public final class PrimarySession implements WalInput, Closeable {
     return lastProbe;
   }
 
+  /** Keeps the streamed WAL from {@code lsn} on for a second read; none for the maximum value. */
+  public void setUnshippedLsn(long lsn) {
+    unshippedLsn = lsn;
+    streams.forEach(open -> open.stream.discardShippedWal());
+  }
+
   /** Returns whether this server's WAL has the nonce of {@code probe}, which must be durable. */
   public boolean hasNonce(Probe probe) throws IOException {
     byte[] nonce = new byte[Long.BYTES];
@@ -207,11 +220,12 @@ public final class PrimarySession implements WalInput, Closeable {
           break;
         }
       }
-      boolean isNewStream = !hasStream(timeline, lsn + offset);
-      WalStream stream = selectStream(timeline, lsn + offset);
+      OpenStream existing = findStream(timeline, lsn + offset);
+      boolean isNewStream = existing == null;
+      WalStream stream =
+          existing == null ? openStream(timeline, lsn + offset) : useStream(existing);
       try {
-        stream.readWal(lsn + offset, destination, offset, partLength);
-        offset += partLength;
+        offset += stream.readWal(lsn + offset, destination, offset, partLength);
       } catch (IOException e) {
         streams.removeFirst().stream.close();
         if (isNewStream || !stream.hasExceededSenderTimeout()) {
@@ -245,7 +259,7 @@ public final class PrimarySession implements WalInput, Closeable {
    */
   public void abortConnections() {
     sql.abort();
-    streams.forEach(open -> open.stream.close());
+    streams.forEach(open -> open.stream.abortConnection());
   }
 
   public void closeStreams() {
@@ -305,33 +319,44 @@ public final class PrimarySession implements WalInput, Closeable {
         maxReplicaCount);
   }
 
-  private boolean hasStream(long timeline, long lsn) {
+  /** Of two streams that have yet to receive {@code lsn}, the older one has the longer spool. */
+  private @Nullable OpenStream findStream(long timeline, long lsn) {
+    OpenStream oldest = null;
     for (OpenStream open : streams) {
-      if (open.stream.canRead(timeline, lsn)) {
-        return true;
+      if (open.stream.hasReceived(timeline, lsn)) {
+        return open;
+      }
+      if (open.stream.canSkipTo(timeline, lsn)
+          && (oldest == null || open.stream.getStartLsn() < oldest.stream.getStartLsn())) {
+        oldest = open;
       }
     }
-    return false;
+    return oldest;
   }
 
-  /** Moves a stream that can read {@code lsn} to the front, and returns it. */
-  private WalStream selectStream(long timeline, long lsn) throws IOException {
-    for (int index = 0; index < streams.size(); index++) {
-      OpenStream open = streams.get(index);
-      if (open.stream.canRead(timeline, lsn)) {
-        if (index > 0) {
-          streams.addFirst(streams.remove(index));
-        }
-        open.wasRead = true;
-        return open.stream;
-      }
+  /** Moves {@code open} to the front. */
+  private WalStream useStream(OpenStream open) {
+    int index = streams.indexOf(open);
+    if (index > 0) {
+      streams.addFirst(streams.remove(index));
     }
+    open.wasRead = true;
+    return open.stream;
+  }
+
+  private WalStream openStream(long timeline, long lsn) throws IOException {
     if (streams.size() == MAX_STREAM_COUNT) {
       streams.removeLast().stream.close();
     }
     ReplicationConnection connection = openReplicationConnection();
+    WalSpool spool =
+        new WalSpool(
+            disk,
+            config.spoolDirectory(),
+            () -> hasSpoolFailed ? Long.MAX_VALUE : unshippedLsn,
+            () -> hasSpoolFailed = true);
     try {
-      streams.addFirst(new OpenStream(new WalStream(connection, clock, timeline, lsn)));
+      streams.addFirst(new OpenStream(new WalStream(connection, clock, spool, timeline, lsn)));
     } catch (IOException e) {
       connection.close();
       throw e;

@@ -9,20 +9,25 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Streams the WAL of one timeline on demand, and keeps the newest bytes in a ring buffer. So the
- * search for tokens and the shipping read what has crossed the network once.
+ * Streams the WAL of one timeline on demand, and keeps the newest bytes in a ring buffer, and older
+ * ones in a spool. So the search for tokens and the shipping read what has crossed the network
+ * once.
  */
 final class WalStream implements Closeable {
   private static final int RING_BYTES = 8 << 20;
 
-  /** A greater distance costs more than a new connection. */
+  /** Without the spool, a greater distance would evict what the other readers need. */
   private static final int MAX_SKIPPED_BYTES = RING_BYTES / 2;
+
+  /** A greater distance would delay a proposal by more than about 100 ms. */
+  private static final int MAX_SPOOLED_SKIPPED_BYTES = 32 << 20;
 
   private static final long STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int STATUS_BYTES = 1 + 4 * Long.BYTES + 1;
 
   private final ReplicationConnection connection;
   private final Clock clock;
+  private final WalSpool spool;
   private final long timeline;
   private final long startLsn;
   private final byte[] ring = new byte[RING_BYTES];
@@ -32,11 +37,16 @@ final class WalStream implements Closeable {
   /** The socket's buffer can have more WAL after the server has ended the stream. */
   private boolean hasSentLateStatus;
 
-  /** Takes over {@code connection}. It uses no slot, so any number of agents can stream at once. */
-  WalStream(ReplicationConnection connection, Clock clock, long timeline, long startLsn)
+  /**
+   * Takes over {@code connection} and {@code spool}. It uses no slot, so any number of agents can
+   * stream at once.
+   */
+  WalStream(
+      ReplicationConnection connection, Clock clock, WalSpool spool, long timeline, long startLsn)
       throws IOException {
     this.connection = connection;
     this.clock = clock;
+    this.spool = spool;
     this.timeline = timeline;
     this.startLsn = startLsn;
     endLsn = startLsn;
@@ -45,10 +55,26 @@ final class WalStream implements Closeable {
         "START_REPLICATION PHYSICAL " + Lsn.formatLsn(startLsn) + " TIMELINE " + timeline);
   }
 
-  boolean canRead(long requestedTimeline, long lsn) {
+  long getStartLsn() {
+    return startLsn;
+  }
+
+  /** Returns whether {@code lsn} can be read without the server. */
+  boolean hasReceived(long requestedTimeline, long lsn) {
     return requestedTimeline == timeline
-        && lsn >= Math.max(startLsn, endLsn - RING_BYTES)
-        && lsn <= endLsn + MAX_SKIPPED_BYTES;
+        && lsn >= startLsn
+        && lsn < endLsn
+        && (lsn >= endLsn - RING_BYTES || spool.hasLsn(lsn));
+  }
+
+  /** Returns whether {@code lsn} is yet to be received, and near enough. */
+  boolean canSkipTo(long requestedTimeline, long lsn) {
+    long distance = lsn - endLsn;
+    return requestedTimeline == timeline
+        && distance >= 0
+        && (distance <= MAX_SKIPPED_BYTES
+            || (distance <= MAX_SPOOLED_SKIPPED_BYTES
+                && spool.canKeep(endLsn - RING_BYTES, distance)));
   }
 
   /** Returns whether the server can have ended this stream, because nothing has read it. */
@@ -58,8 +84,14 @@ final class WalStream implements Closeable {
             >= ServerConnections.SENDER_TIMEOUT.toNanos();
   }
 
-  /** Requires {@link #canRead}, and that the server has flushed the range. */
-  void readWal(long lsn, byte[] destination, int offset, int length) throws IOException {
+  /**
+   * Requires {@link #hasReceived} or {@link #canSkipTo}, and that the server has flushed the range.
+   * Returns the number of copied bytes, which can be less than {@code length}.
+   */
+  int readWal(long lsn, byte[] destination, int offset, int length) throws IOException {
+    if (lsn < endLsn - RING_BYTES) {
+      return spool.readWal(lsn, destination, offset, length);
+    }
     while (endLsn < lsn + length) {
       receiveMessage();
     }
@@ -67,6 +99,11 @@ final class WalStream implements Closeable {
     int firstLength = Math.min(length, RING_BYTES - ringOffset);
     System.arraycopy(ring, ringOffset, destination, offset, firstLength);
     System.arraycopy(ring, 0, destination, offset + firstLength, length - firstLength);
+    return length;
+  }
+
+  void discardShippedWal() {
+    spool.discardShippedFiles();
   }
 
   private void receiveMessage() throws IOException {
@@ -107,7 +144,11 @@ final class WalStream implements Closeable {
     body.position(body.position() + 2 * Long.BYTES);
     while (body.hasRemaining()) {
       int ringOffset = (int) (endLsn % RING_BYTES);
-      int length = Math.min(body.remaining(), RING_BYTES - ringOffset);
+      int blockOffset = ringOffset % WalSpool.BLOCK_BYTES;
+      if (blockOffset == 0 && endLsn - RING_BYTES + WalSpool.BLOCK_BYTES > startLsn) {
+        spool.offerBlock(endLsn - RING_BYTES, ring, ringOffset);
+      }
+      int length = Math.min(body.remaining(), WalSpool.BLOCK_BYTES - blockOffset);
       body.get(ring, ringOffset, length);
       endLsn += length;
     }
@@ -126,8 +167,14 @@ final class WalStream implements Closeable {
     statusSentAtNanos = nowNanos;
   }
 
+  /** Unlike the other methods, any thread may call it. */
+  void abortConnection() {
+    connection.close();
+  }
+
   @Override
   public void close() {
     connection.close();
+    spool.close();
   }
 }

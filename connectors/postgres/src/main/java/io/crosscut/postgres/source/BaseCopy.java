@@ -89,7 +89,7 @@ final class BaseCopy {
       try (Closeable _ = SpoolLocks.createLockedDirectory(disk, directory)) {
         try {
           result.complete(
-              copyServer(config, primary, clock, new PartSpool(disk, directory, baseId)));
+              copyServer(config, primary, clock, disk, new PartSpool(disk, directory, baseId)));
           var _ = discarded.join();
         } finally {
           disk.deleteRecursively(directory);
@@ -102,9 +102,10 @@ final class BaseCopy {
     }
   }
 
-  private Result copyServer(PostgresConfig config, Address primary, Clock clock, PartSpool spool)
+  private Result copyServer(
+      PostgresConfig config, Address primary, Clock clock, Disk disk, PartSpool spool)
       throws IOException {
-    try (PrimarySession session = PrimarySession.openSession(config, primary, clock)) {
+    try (PrimarySession session = PrimarySession.openSession(config, primary, clock, disk)) {
       if (discarded.isDone()) {
         throw new IOException(
             "the copy is discarded, and must not end its successor's base backup");

@@ -4,6 +4,7 @@ import io.crosscut.connector.source.SourceDamagedException;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.platform.Clock;
+import io.crosscut.platform.Disk;
 import io.crosscut.postgres.PostgresConfig;
 import io.crosscut.postgres.server.PrimaryFinder;
 import io.crosscut.postgres.server.PrimarySession;
@@ -28,6 +29,7 @@ final class LiveHistory implements WalInput {
 
   private final Supplier<PostgresConfig> config;
   private final Clock clock;
+  private final Disk disk;
   private final PrimaryFinder finder;
   private final RunEndFinder runEnds;
 
@@ -36,13 +38,15 @@ final class LiveHistory implements WalInput {
 
   private volatile @Nullable PrimarySession session;
   private boolean isOnlyCandidate;
+  private long unshippedLsn = Long.MAX_VALUE;
 
   /** The newest one that a marker or a server has named. */
   private final AtomicLong expectedTimeline = new AtomicLong(1);
 
-  LiveHistory(Supplier<PostgresConfig> config, Clock clock) {
+  LiveHistory(Supplier<PostgresConfig> config, Clock clock, Disk disk) {
     this.config = config;
     this.clock = clock;
+    this.disk = disk;
     finder = new PrimaryFinder(config, clock, this::expectTimeline);
     runEnds = new RunEndFinder(config);
   }
@@ -53,10 +57,20 @@ final class LiveHistory implements WalInput {
     if (current == null) {
       PrimaryFinder.Primary primary = finder.findPrimary(expectedTimeline.get());
       isOnlyCandidate = primary.isOnlyCandidate();
-      current = PrimarySession.openSession(config.get(), primary.address(), clock);
+      current = PrimarySession.openSession(config.get(), primary.address(), clock, disk);
+      current.setUnshippedLsn(unshippedLsn);
       session = current;
     }
     return current;
+  }
+
+  /** Applies {@link PrimarySession#setUnshippedLsn} to this session and the later ones. */
+  void setUnshippedLsn(long lsn) {
+    unshippedLsn = lsn;
+    PrimarySession current = session;
+    if (current != null) {
+      current.setUnshippedLsn(lsn);
+    }
   }
 
   void closeSession() {
@@ -81,16 +95,32 @@ final class LiveHistory implements WalInput {
 
   /** Returns a new end position, which includes every write that any client has seen. */
   WalPosition readEndPosition(@Nullable WalPosition previous) throws IOException {
+    return readEndPosition(previous, /* confirmsReplicas= */ true);
+  }
+
+  /**
+   * Returns a new end position for the extension of {@code proposed}. It waits for no replica,
+   * because an extension claims no later time than its proposal, which they have confirmed.
+   */
+  WalPosition readExtendedEndPosition(WalPosition proposed) throws IOException {
+    return readEndPosition(proposed, /* confirmsReplicas= */ false);
+  }
+
+  private WalPosition readEndPosition(@Nullable WalPosition previous, boolean confirmsReplicas)
+      throws IOException {
     List<RunEnd> newEnds = List.of();
     if (previous != null) {
       verifyContinuation(previous);
       newEnds = runEnds.findRunEnds(getSession(), previous.probe());
     }
     PrimarySession current = getSession();
-    finder.requestConfirmation();
+    if (confirmsReplicas) {
+      finder.requestConfirmation();
+    }
     Probe probe = current.commitProbe();
     // A deposed primary still commits if it has another synchronous replica, or needs none.
-    long newestTimeline = finder.awaitNewestTimeline();
+    long newestTimeline =
+        confirmsReplicas ? finder.awaitNewestTimeline() : finder.getNewestTimeline();
     if (newestTimeline > probe.timeline()) {
       throw new IOException(
           "%s is on timeline %d, but another server has been promoted to timeline %d"

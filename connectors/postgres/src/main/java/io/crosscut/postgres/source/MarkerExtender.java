@@ -48,7 +48,7 @@ final class MarkerExtender {
     history.verifyContinuation(start);
     WalPosition end = start.withLsn(start.probe().endLsn());
     if (positions.stream().map(end::findPresence).anyMatch(Presence.ABSENT::equals)) {
-      end = history.readEndPosition(start);
+      end = history.readExtendedEndPosition(start);
     }
 
     long targetLsn = start.lsn();

@@ -71,7 +71,7 @@ public final class PostgresSource
   /** Contacts no server. */
   public PostgresSource(Supplier<PostgresConfig> config, UUID clusterId, Clock clock, Disk disk) {
     this.config = config;
-    history = new LiveHistory(config, clock);
+    history = new LiveHistory(config, clock, disk);
     slots = new SlotKeeper(config, clusterId);
     spool = new SnapshotSpool(config, slots::getSlotName, disk);
     bases = new BaseReplacer(config, slots::getSlotName, clock, disk);
@@ -127,6 +127,7 @@ public final class PostgresSource
   /** {@code start} is from the present session. */
   private SourceSnapshot takeSnapshot(WalPosition start) throws IOException {
     tokens.reset();
+    history.setUnshippedLsn(Long.MAX_VALUE);
     bases.discardAttempt();
     BaseCopy.deleteCopies(config.get(), disk);
     return spool.takeSnapshot(history.getSession(), start);
@@ -253,6 +254,7 @@ public final class PostgresSource
     slots.close();
     bases.discardAttempt();
     tokens.reset();
+    history.setUnshippedLsn(Long.MAX_VALUE);
   }
 
   @Override

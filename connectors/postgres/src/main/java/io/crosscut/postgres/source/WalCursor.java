@@ -38,6 +38,7 @@ final class WalCursor implements SourceCursor {
     markerTimeline = start.probe().timeline();
     markerBases = start.bases();
     coveringProbe = start.probe();
+    history.setUnshippedLsn(start.lsn());
   }
 
   @Override
@@ -86,5 +87,6 @@ final class WalCursor implements SourceCursor {
     for (long byteCount = 0; copier.getLsn() < endLsn && byteCount < maxBytes; ) {
       byteCount += encoder.writeRecord(visitor -> copier.copyEntry(endLsn, visitor), sink);
     }
+    history.setUnshippedLsn(copier.getLsn());
   }
 }
