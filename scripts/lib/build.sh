@@ -35,9 +35,10 @@ extract_native_libraries() {
     read -r architecture java_architecture rocksdb_platform <<<"$names"
     directory=$build/native/$architecture
     mkdir -p -- "$directory"
-    for jar in "$build"/lib/{netty-*-linux-"${architecture/h64/h_64}",lz4-java-*,zstd-jni-*,rocksdbjni-*}.jar; do
+    for jar in "$build"/lib/{netty-*-linux-"${architecture/h64/h_64}",lz4-java-*,zstd-jni-*,rocksdbjni-*,connectors/snappy-java-*}.jar; do
       "$JAVA_HOME/bin/jar" --extract --file "$jar" --dir "$directory/extracted" META-INF/native \
-        "net/jpountz/util/linux/$java_architecture" "linux/$java_architecture" "librocksdbjni-$rocksdb_platform.so"
+        "net/jpountz/util/linux/$java_architecture" "linux/$java_architecture" "librocksdbjni-$rocksdb_platform.so" \
+        "org/xerial/snappy/native/Linux/$architecture/"
     done
     find "$directory/extracted" -name '*.so' -exec mv -t "$directory" -- {} +
     rm -r -- "$directory/extracted"
