@@ -169,6 +169,11 @@ final class S3Source
   }
 
   @Override
+  public boolean prepareProposal(Marker previous) throws IOException {
+    return selectBuilder(getNode(previous)).includeBacklog();
+  }
+
+  @Override
   public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
       throws IOException {
     if (lastEpoch < firstEpoch) {

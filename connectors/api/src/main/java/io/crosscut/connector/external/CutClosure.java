@@ -25,6 +25,15 @@ import java.util.Set;
  */
 public interface CutClosure {
   /**
+   * Does a step of the next {@link Source#placeMarkers} after {@code previous}, and returns whether
+   * that call may follow. The agent repeats it until then, and can ship or reseed between two
+   * steps. Override it if a proposal takes time in proportion to the backlog.
+   */
+  default boolean prepareProposal(Marker previous) throws IOException {
+    return true;
+  }
+
+  /**
    * Returns the ids under which tokens name this source's streams. It is called for each cut, after
    * {@link Source#placeMarkers}. If other servers can have the same id, the result also has {@link
    * io.crosscut.externalclient.StreamIds#computeRunStreamId} of run 0 and of each known run.

@@ -2,9 +2,7 @@ package io.crosscut.s3.bucket;
 
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
-import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.s3.S3Config;
-import io.crosscut.s3client.MetadataToken;
 import io.crosscut.s3client.VersionReference;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,9 +12,11 @@ import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
@@ -45,8 +45,11 @@ public final class Bucket implements Closeable {
     T readReply(ResponseInputStream<GetObjectResponse> content) throws IOException;
   }
 
-  /** A version, and the token in its metadata. */
-  public record Description(ObjectVersion version, DependencyToken token) {}
+  /**
+   * A version, and its user metadata. The time of a delete marker is only an upper bound, because
+   * MinIO sends the real one in listings alone.
+   */
+  public record Description(ObjectVersion version, Map<String, String> metadata) {}
 
   /** The bucket's versioning state, and the server's clock in Unix seconds. */
   public record Status(boolean isEnabled, List<String> excludedPrefixes, long serverSecond) {
@@ -65,20 +68,50 @@ public final class Bucket implements Closeable {
   public static final class RefusedException extends IOException {
     private final int statusCode;
     private final String errorCode;
-    private final boolean isDeleteMarker;
+    private final String serverMessage;
+    private final transient Map<String, List<String>> headers;
 
     RefusedException(String message, S3Exception cause) {
       super(message, cause);
       statusCode = cause.statusCode();
-      errorCode = cause.awsErrorDetails() == null ? "" : "" + cause.awsErrorDetails().errorCode();
-      isDeleteMarker =
-          cause.awsErrorDetails() != null
-              && cause
-                  .awsErrorDetails()
-                  .sdkHttpResponse()
-                  .firstMatchingHeader("x-amz-delete-marker")
-                  .filter("true"::equals)
-                  .isPresent();
+      AwsErrorDetails details = cause.awsErrorDetails();
+      errorCode = details == null ? "" : "" + details.errorCode();
+      serverMessage = details == null ? "" : "" + details.errorMessage();
+      headers = details == null ? Map.of() : details.sdkHttpResponse().headers();
+    }
+
+    /**
+     * Returns whether no privilege and no retry makes the content readable: it has a
+     * customer-provided key, or is archived. Only the reply to a GET can show that.
+     */
+    public boolean isContentUnreadable() {
+      return errorCode.equals("InvalidObjectState")
+          || (errorCode.equals("InvalidRequest")
+              && serverMessage.contains("Server Side Encryption"));
+    }
+
+    private boolean isAbsence() {
+      return statusCode == 404 || statusCode == 405;
+    }
+
+    private boolean isDeleteMarker() {
+      return findHeader("x-amz-delete-marker").filter("true"::equals).isPresent();
+    }
+
+    /** Returns empty unless the reply names a delete marker of {@code key}. */
+    private Optional<Description> describeDeleteMarker(String key) {
+      String versionId = findHeader("x-amz-version-id").orElse(VersionReference.NULL_VERSION_ID);
+      return findHeader("Date")
+          .filter(_ -> isDeleteMarker() && !versionId.equals(VersionReference.NULL_VERSION_ID))
+          .map(date -> new ObjectVersion(key, versionId, parseSecond(date), 0, true))
+          .map(marker -> new Description(marker, Map.of()));
+    }
+
+    private Optional<String> findHeader(String name) {
+      return headers.entrySet().stream()
+          .filter(header -> header.getKey().equalsIgnoreCase(name))
+          .flatMap(header -> header.getValue().stream())
+          .findFirst();
     }
 
     public int getStatusCode() {
@@ -141,27 +174,48 @@ public final class Bucket implements Closeable {
           return new Status(
               response.status() == BucketVersioningStatus.ENABLED,
               excludedPrefixes,
-              DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from).getEpochSecond());
+              parseSecond(date));
         });
   }
 
   /**
    * Describes a version, or the newest one if {@code versionId} is null. The result is empty if
-   * that is absent or a delete marker.
+   * that is absent, or a delete marker that the reply does not identify.
    */
   public Optional<Description> describeVersion(String key, @Nullable String versionId)
       throws IOException {
-    return headObject(key, versionId)
-        .map(
-            response ->
-                new Description(
-                    new ObjectVersion(
-                        key,
-                        VersionListing.getVersionId(response.versionId()),
-                        response.lastModified().getEpochSecond(),
-                        response.contentLength(),
-                        false),
-                    MetadataToken.readToken(getName(), key, response.metadata())));
+    try {
+      HeadObjectResponse response = sendHeadRequest(key, versionId);
+      return Optional.of(
+          new Description(
+              new ObjectVersion(
+                  key,
+                  VersionListing.getVersionId(response.versionId()),
+                  response.lastModified().getEpochSecond(),
+                  response.contentLength(),
+                  false),
+              response.metadata()));
+    } catch (RefusedException e) {
+      if (e.isAbsence()) {
+        return e.describeDeleteMarker(key);
+      }
+      throw e;
+    }
+  }
+
+  /** See {@link RefusedException#isContentUnreadable}. {@code version} is no delete marker. */
+  public boolean isContentUnreadable(ObjectVersion version) throws IOException {
+    try {
+      var _ =
+          readObject(
+              version, 0, Math.min(1, version.size()), (_, content) -> content.readAllBytes());
+      return false;
+    } catch (RefusedException e) {
+      if (e.isContentUnreadable()) {
+        return true;
+      }
+      throw e;
+    }
   }
 
   /**
@@ -183,8 +237,8 @@ public final class Bucket implements Closeable {
                                   .checksumMode(ChecksumMode.ENABLED)),
                       content -> cacheValue(key, content, values))));
     } catch (RefusedException e) {
-      if (e.getStatusCode() == 404 || e.getStatusCode() == 405) {
-        return Optional.empty();
+      if (e.isAbsence()) {
+        return e.describeDeleteMarker(key);
       }
       throw e;
     }
@@ -213,8 +267,8 @@ public final class Bucket implements Closeable {
       var _ = sendHeadRequest(key, versionId);
       return true;
     } catch (RefusedException e) {
-      if (e.getStatusCode() == 404 || e.getStatusCode() == 405) {
-        return e.getStatusCode() == 405 || e.isDeleteMarker;
+      if (e.isAbsence()) {
+        return e.getStatusCode() == 405 || e.isDeleteMarker();
       }
       throw e;
     }
@@ -292,7 +346,11 @@ public final class Bucket implements Closeable {
       requireEnd(content);
       values.addValue(version, value);
     }
-    return new Description(version, MetadataToken.readToken(getName(), key, response.metadata()));
+    return new Description(version, response.metadata());
+  }
+
+  private static long parseSecond(String httpDate) {
+    return DateTimeFormatter.RFC_1123_DATE_TIME.parse(httpDate, Instant::from).getEpochSecond();
   }
 
   private static <T> T consumeReply(
@@ -331,7 +389,7 @@ public final class Bucket implements Closeable {
     try {
       return Optional.of(sendHeadRequest(key, versionId));
     } catch (RefusedException e) {
-      if (e.getStatusCode() == 404 || e.getStatusCode() == 405) {
+      if (e.isAbsence()) {
         return Optional.empty();
       }
       throw e;

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -35,13 +36,26 @@ final class ListingOrder implements ExecutionInterceptor {
     }
     try (InputStream input = execution.responseBody().get()) {
       byte[] body = input.readAllBytes();
+      // The SDK decompresses the body only after its interceptors.
+      boolean isCompressed =
+          execution
+              .httpResponse()
+              .firstMatchingHeader("Content-Encoding")
+              .filter("gzip"::equals)
+              .isPresent();
       ELEMENT
-          .matcher(new String(body, ISO_8859_1))
+          .matcher(new String(isCompressed ? decompressBody(body) : body, ISO_8859_1))
           .results()
           .forEach(element -> flags.add(element.group(1).equals("DeleteMarker")));
       return Optional.of(new ByteArrayInputStream(body));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] decompressBody(byte[] body) throws IOException {
+    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(body))) {
+      return input.readAllBytes();
     }
   }
 }

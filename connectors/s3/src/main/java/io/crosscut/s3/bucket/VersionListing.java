@@ -75,8 +75,10 @@ public final class VersionListing {
                     .encodingType(EncodingType.URL)
                     .overrideConfiguration(
                         overrides ->
-                            overrides.putExecutionAttribute(
-                                ListingOrder.DELETE_MARKER_FLAGS, deleteMarkerFlags)));
+                            overrides
+                                .putHeader("Accept-Encoding", "gzip")
+                                .putExecutionAttribute(
+                                    ListingOrder.DELETE_MARKER_FLAGS, deleteMarkerFlags)));
     if (deleteMarkerFlags.size() != page.versions().size() + page.deleteMarkers().size()) {
       throw new IOException("the order of the reply's versions and delete markers is unknown");
     }

@@ -49,8 +49,12 @@ final class BucketLister implements AutoCloseable {
   private final AtomicLong startedPassCount = new AtomicLong();
   private final Thread thread;
   private volatile long endedEpoch;
+  private volatile long requestedPassNumber;
   private volatile @Nullable IOException failure;
   private volatile boolean isClosed;
+
+  /** Only the lister's thread uses this. */
+  private long completedPassNumber;
 
   BucketLister(
       SourceConnection connection,
@@ -75,9 +79,13 @@ final class BucketLister implements AutoCloseable {
     endedEpoch = epoch;
   }
 
-  /** Returns the number of a pass that starts after this call, and does not let it wait. */
+  /**
+   * Returns the number of a pass that starts after this call. No cut is saved until it ends, so it
+   * replaces a running pass, and is not paced.
+   */
   long requestPass() {
     long passNumber = startedPassCount.get() + 1;
+    requestedPassNumber = passNumber;
     passRequests.release();
     return passNumber;
   }
@@ -135,6 +143,7 @@ final class BucketLister implements AutoCloseable {
           LOGGER.warn("{}; listing again", unconfirmed.getMessage());
           pass = runPass(listing);
         }
+        completedPassNumber = pass.passNumber();
         events.put(pass);
         passCommits.acquire();
         listing = pass.listing();
@@ -167,6 +176,16 @@ final class BucketLister implements AutoCloseable {
 
   private PassCompleted runPass(Listing previous)
       throws InterruptedException, SourceDivergedException, SourceTrimmedException {
+    PassCompleted pass = null;
+    while (pass == null) {
+      pass = attemptPass(previous);
+    }
+    return pass;
+  }
+
+  /** Returns null if a pass was requested meanwhile. */
+  private @Nullable PassCompleted attemptPass(Listing previous)
+      throws InterruptedException, SourceDivergedException, SourceTrimmedException {
     passRequests.drainPermits();
     long passNumber = startedPassCount.incrementAndGet();
     long epoch = endedEpoch;
@@ -179,11 +198,16 @@ final class BucketLister implements AutoCloseable {
     StateDigest previousState = new StateDigest(previous.listedSecond());
     StateDigest state = new StateDigest(listedSecond);
     ObjectVersion newestVersion = null;
-    int versionsPerS = connection.config().getListingVersionsPerS();
+    boolean isPaced = requestedPassNumber <= completedPassNumber;
+    int versionsPerS = isPaced ? connection.config().getListingVersionsPerS() : Integer.MAX_VALUE;
     VersionListing listing =
         new VersionListing(
             connection.bucket(), null, Math.min(VersionListing.MAX_PAGE_SIZE, versionsPerS));
     while (!listing.isFinished()) {
+      if (requestedPassNumber > completedPassNumber
+          && (requestedPassNumber > passNumber || isPaced)) {
+        return null;
+      }
       long startNanos = System.nanoTime();
       List<ObjectVersion> page = repeatUntilSuccess(listing::readPage);
       for (ObjectVersion version : page) {

@@ -158,9 +158,7 @@ public final class HistoryComparison {
       try {
         var _ =
             ParallelCalls.mapInParallel(
-                versions.stream()
-                    .filter(version -> unseenVersions.isLost(version.computeFingerprint()))
-                    .toList(),
+                versions.stream().filter(unseenVersions::isLost).toList(),
                 version -> {
                   connection.bucket().verifyVersion(version);
                   return version;

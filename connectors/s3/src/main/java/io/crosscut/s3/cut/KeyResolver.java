@@ -15,8 +15,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a cut must add to include some versions of one key. The order of a key's versions is
@@ -25,10 +25,21 @@ import java.util.Set;
 final class KeyResolver {
   private static final int PAGE_SIZE = 100;
 
-  /** The versions of one key that a cut needs. */
-  record Request(String key, Set<String> versionIds, Set<String> journaledIds) {
+  /** One listing is faster than more requests for single versions. */
+  private static final int MAX_HEAD_COUNT = 8;
+
+  /**
+   * The versions of one key that a cut needs.
+   *
+   * @param listedVersions by id, those that the listing of the bucket has found
+   */
+  record Request(
+      String key,
+      Set<String> versionIds,
+      Set<String> journaledIds,
+      Map<String, ObjectVersion> listedVersions) {
     Request(String key) {
-      this(key, new HashSet<>(), new HashSet<>());
+      this(key, new HashSet<>(), new HashSet<>(), new HashMap<>());
     }
   }
 
@@ -39,17 +50,20 @@ final class KeyResolver {
    * @param metadataTokens of each entry whose token no journal entry of the request has
    * @param redundantMarkers the entries that are delete markers above no object. A lifecycle rule
    *     can remove those at any age
+   * @param unlistedMarkers the entries that are delete markers, and may be redundant
    */
   record Resolution(
       List<Entry> entries,
       Map<ObjectVersion, DependencyToken> metadataTokens,
       Set<String> missingIds,
-      Set<ObjectVersion> redundantMarkers) {}
+      Set<ObjectVersion> redundantMarkers,
+      Set<ObjectVersion> unlistedMarkers) {}
 
   private final Bucket bucket;
   private final VersionIndex index;
   private final Request request;
   private final Resolution resolution;
+  private final Map<String, Description> descriptionsById = new HashMap<>();
 
   /** Whether the walk from the newest version has reached the one that the cut will have. */
   private boolean isStateDecided;
@@ -63,47 +77,127 @@ final class KeyResolver {
             new ArrayList<>(),
             new HashMap<>(),
             new HashSet<>(request.versionIds()),
+            new HashSet<>(),
             new HashSet<>());
   }
 
+  /**
+   * Avoids a listing if it can, because MinIO reads the key's whole directory for one. See
+   * journal/kb1605-flat-bucket-deletions.md.
+   */
   static Resolution resolveKey(
       Bucket bucket, VersionPrefetcher prefetcher, VersionIndex index, Request request)
       throws IOException {
     KeyResolver resolver = new KeyResolver(bucket, index, request);
-    resolver.walkVersions(prefetcher);
-    return resolver.resolution;
-  }
-
-  private void walkVersions(VersionPrefetcher prefetcher) throws IOException {
-    // Most keys are written once, and need no listing.
-    Optional<Description> newest = Optional.empty();
+    List<ObjectVersion> versions = List.of();
     try {
-      if (request.versionIds().size() == 1) {
-        newest = prefetcher.describeIfNewest(request.key(), request.versionIds().iterator().next());
-      }
+      versions = resolver.describeVersions(prefetcher);
     } catch (RefusedException e) {
       // A false token can name an invalid key. The listing tells whether the version exists.
       if (e.getStatusCode() != 400) {
         throw e;
       }
     }
-    if (newest.isPresent()) {
-      visitVersion(newest.get().version());
-    } else {
-      listVersions();
+    if (versions.isEmpty()) {
+      return resolveByListing(bucket, index, request);
     }
+    versions.forEach(resolver::visitVersion);
+    resolver.resolution.unlistedMarkers().addAll(resolver.resolution.redundantMarkers());
+    resolver.resolution.redundantMarkers().clear();
+    return resolver.readTokens();
+  }
+
+  static Resolution resolveByListing(Bucket bucket, VersionIndex index, Request request)
+      throws IOException {
+    KeyResolver resolver = new KeyResolver(bucket, index, request);
+    resolver.listVersions();
+    return resolver.readTokens();
+  }
+
+  /**
+   * Returns the key's newest version and then the other required ones, whose order does not matter
+   * if the cut has or needs the newest. Otherwise the result is empty.
+   */
+  private List<ObjectVersion> describeVersions(VersionPrefetcher prefetcher) throws IOException {
+    Description newest =
+        prefetcher.describeNewest(request.key(), request.versionIds()).orElse(null);
+    if (newest == null
+        || !(request.versionIds().contains(newest.version().versionId())
+            || index.containsVersion(newest.version()))) {
+      return List.of();
+    }
+    descriptionsById.put(newest.version().versionId(), newest);
+    List<String> undescribedIds = new ArrayList<>();
+    for (String versionId : request.versionIds()) {
+      if (!descriptionsById.containsKey(versionId)) {
+        prefetcher
+            .findDescription(request.key(), versionId)
+            .ifPresentOrElse(
+                found -> descriptionsById.put(versionId, found),
+                () -> undescribedIds.add(versionId));
+      }
+    }
+    if (undescribedIds.size() > MAX_HEAD_COUNT) {
+      return List.of();
+    }
+    for (String versionId : undescribedIds) {
+      Description found = bucket.describeVersion(request.key(), versionId).orElse(null);
+      if (found == null || !found.version().versionId().equals(versionId)) {
+        return List.of();
+      }
+      descriptionsById.put(versionId, found);
+    }
+    List<ObjectVersion> versions = new ArrayList<>();
+    for (Description description : descriptionsById.values()) {
+      ObjectVersion version =
+          description.version().isDeleteMarker()
+              ? findMarkerTime(description.version(), newest.version(), prefetcher)
+              : description.version();
+      if (version == null) {
+        return List.of();
+      }
+      versions.add(description.equals(newest) ? 0 : versions.size(), version);
+    }
+    return versions;
+  }
+
+  /**
+   * Returns {@code marker} with its time, or an upper bound. The result is null if only the real
+   * time can tell whether the cut has it.
+   */
+  private @Nullable ObjectVersion findMarkerTime(
+      ObjectVersion marker, ObjectVersion newest, VersionPrefetcher prefetcher) {
+    String versionId = marker.versionId();
+    if (request.listedVersions().containsKey(versionId)) {
+      return request.listedVersions().get(versionId);
+    }
+    boolean isRecent =
+        request.journaledIds().contains(versionId)
+            || prefetcher.isJournaled(marker.key(), versionId)
+            || index.containsVersion(marker);
+    long second = Math.min(marker.modifiedSecond(), newest.modifiedSecond());
+    return isRecent ? new ObjectVersion(marker.key(), versionId, second, 0, true) : null;
+  }
+
+  private Resolution readTokens() throws IOException {
     for (Entry entry : resolution.entries()) {
       ObjectVersion version = entry.version();
       if (!request.journaledIds().contains(version.versionId())) {
-        Optional<Description> description =
-            newest.isPresent() || version.isDeleteMarker()
-                ? newest
-                : bucket.describeVersion(version.key(), version.versionId());
+        Description description = descriptionsById.get(version.versionId());
+        if (description == null && !version.isDeleteMarker()) {
+          description = bucket.describeVersion(version.key(), version.versionId()).orElse(null);
+        }
         resolution
             .metadataTokens()
-            .put(version, description.map(Description::token).orElse(MetadataToken.UNKNOWN));
+            .put(
+                version,
+                description == null
+                    ? MetadataToken.UNKNOWN
+                    : MetadataToken.readToken(
+                        bucket.getName(), version.key(), description.metadata()));
       }
     }
+    return resolution;
   }
 
   private void listVersions() throws IOException {

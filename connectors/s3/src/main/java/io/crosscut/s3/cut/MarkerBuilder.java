@@ -20,10 +20,15 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +41,17 @@ public final class MarkerBuilder implements AutoCloseable {
   public record Omissions(
       List<ExternalDependency> missing, List<ExternalDependency> unverifiable) {}
 
-  /** Bounds the delay that listed versions add to one proposal. */
-  private static final int MAX_EVENTS_PER_STEP = 200;
+  /** Equals the listing's default pace at ten proposals a second. */
+  private static final int MAX_EVENTS_PER_STEP = 500;
+
+  /** Bounds the duration of a step, and the work that a failed request discards. */
+  private static final int MAX_VERSIONS_PER_DRAFT = 2000;
+
+  /** Bounds the memory for the tokens of one draft. */
+  private static final int MAX_JOURNAL_ENTRIES_PER_DRAFT = 2000;
+
+  /** After a more recent proposal, the journal has no backlog. */
+  private static final Duration MAX_PROPOSAL_AGE = Duration.ofSeconds(1);
 
   /** With {@link MarkerNode#MAX_ENTRY_COUNT}, keeps a node below Kafka's default limit of 1 MB. */
   private static final int MAX_DEPENDENCY_BYTES_PER_NODE = 256 << 10;
@@ -60,6 +74,12 @@ public final class MarkerBuilder implements AutoCloseable {
 
   /** No result is returned before the tip has the journal up to here, also after a failure. */
   private long requiredJournalOffset;
+
+  /** When the last successful proposal started. */
+  private long proposedAtNanos = System.nanoTime() - MAX_PROPOSAL_AGE.toNanos();
+
+  /** The length of the last backlog that {@link #includeBacklog} has found for this proposal. */
+  private long backlogEntryCount = Long.MAX_VALUE;
 
   /** The newest version of the last result. */
   private @Nullable ObjectVersion verifiedVersion;
@@ -112,6 +132,30 @@ public final class MarkerBuilder implements AutoCloseable {
     }
   }
 
+  /**
+   * Adds one draft of the journal. Returns whether the rest is short, or has stopped shrinking, so
+   * that {@link #proposeMarker} should follow.
+   */
+  public boolean includeBacklog() throws IOException {
+    checkBucket();
+    boolean startsBacklog = progress.journalOffset() == requiredJournalOffset;
+    if (startsBacklog) {
+      if (System.nanoTime() - proposedAtNanos < MAX_PROPOSAL_AGE.toNanos()) {
+        return true;
+      }
+      long endOffset = connection.journal().readEndOffset(progress);
+      long entryCount = endOffset - progress.journalOffset();
+      if (entryCount == 0 || entryCount >= backlogEntryCount) {
+        return true;
+      }
+      backlogEntryCount = entryCount;
+      requiredJournalOffset = endOffset;
+    }
+    MarkerDraft draft = createDraft();
+    commitDraft(draft, readJournal(draft), null);
+    return startsBacklog && progress.journalOffset() == requiredJournalOffset;
+  }
+
   /** Adds the whole journal, and some of what the listing has found (rule 25). */
   public void proposeMarker(Link previous, long epoch) throws IOException {
     while (!path.getFirst().equals(previous)) {
@@ -120,9 +164,11 @@ public final class MarkerBuilder implements AutoCloseable {
     BucketLister activeLister = startLister(epoch);
     activeLister.checkBucket();
     hasIncludedFormerPosition = false;
-    includeJournal(connection.journal().readEndOffset(progress));
-    includeEvents(activeLister);
+    long startNanos = System.nanoTime();
+    includeEvents(activeLister, draftJournal(connection.journal().readEndOffset(progress)));
     verifyHistory();
+    proposedAtNanos = startNanos;
+    backlogEntryCount = Long.MAX_VALUE;
   }
 
   /** Adds {@code required} (rule 26), and returns those that do not exist (rule 28). */
@@ -163,9 +209,8 @@ public final class MarkerBuilder implements AutoCloseable {
       VersionReference.parseItemId(item.itemId())
           .ifPresent(reference -> draft.requireVersion(reference, false));
     }
-    draft.resolveVersions(connection.bucket(), connection.journal(), requiredJournalOffset);
-    items.stream().filter(item -> !draft.includesItem(item)).forEach(missing::add);
     commitDraft(draft, requiredJournalOffset, null);
+    items.stream().filter(item -> !draft.includesItem(item)).forEach(missing::add);
     if (!Objects.equals(verifiedVersion, progress.newestVersion())) {
       verifyHistory();
     }
@@ -181,12 +226,13 @@ public final class MarkerBuilder implements AutoCloseable {
       requestedPassEpoch = epoch;
       requestedPassNumber = activeLister.requestPass();
     }
-    includeJournal(requiredJournalOffset);
+    commitDraft(draftJournal(requiredJournalOffset), requiredJournalOffset, null);
     long startNanos = System.nanoTime();
     while (includedPassNumber < requestedPassNumber
         && System.nanoTime() - startNanos < LISTING_CALL_DURATION.toNanos()) {
       activeLister.checkProgress();
-      if (!includeEvents(activeLister)) {
+      includeEvents(activeLister, createDraft());
+      if (pendingEvents.isEmpty() && includedPassNumber < requestedPassNumber) {
         LockSupport.parkNanos(EVENT_POLL_INTERVAL.toNanos());
       }
     }
@@ -237,52 +283,52 @@ public final class MarkerBuilder implements AutoCloseable {
     return lister;
   }
 
-  private void includeJournal(long endOffset) throws IOException {
-    MarkerDraft draft = draftJournal(endOffset);
-    draft.resolveVersions(connection.bucket(), connection.journal(), requiredJournalOffset);
-    commitDraft(draft, requiredJournalOffset, null);
-  }
-
   /**
-   * Includes the journal up to {@code endOffset}, except for its last batch. That is in the result,
+   * Includes the journal up to {@code endOffset}, except for its last draft. That is in the result,
    * to which the caller can add versions, because each commit waits for Kafka's replicas. Each call
    * that can add versions starts with this.
    */
   private MarkerDraft draftJournal(long endOffset) throws IOException {
     verification = null;
     requiredJournalOffset = Math.max(requiredJournalOffset, endOffset);
-    MarkerDraft draft = createDraft();
-    while (progress.journalOffset() < requiredJournalOffset) {
-      long offset =
-          connection
-              .journal()
-              .readEntries(progress.journalOffset(), requiredJournalOffset, draft::addJournalEntry);
+    while (true) {
+      MarkerDraft draft = createDraft();
+      long offset = readJournal(draft);
       if (offset == requiredJournalOffset) {
-        break;
+        return draft;
       }
-      draft.resolveVersions(connection.bucket(), connection.journal(), requiredJournalOffset);
       commitDraft(draft, offset, null);
-      draft = createDraft();
     }
-    return draft;
   }
 
-  /** Returns whether there was any event. */
-  private boolean includeEvents(BucketLister activeLister) throws IOException {
-    activeLister.drainEvents(pendingEvents, MAX_EVENTS_PER_STEP - pendingEvents.size());
-    if (pendingEvents.isEmpty()) {
-      return false;
-    }
-    MarkerDraft draft = createDraft();
+  /** Fills {@code draft} with the next required entries, and returns the offset after them. */
+  private long readJournal(MarkerDraft draft) throws IOException {
+    long startOffset = progress.journalOffset();
+    return connection
+        .journal()
+        .readEntries(
+            startOffset,
+            requiredJournalOffset,
+            (entry, nextOffset) -> {
+              draft.addJournalEntry(entry);
+              return draft.countRequirements() < MAX_VERSIONS_PER_DRAFT
+                  && nextOffset - startOffset < MAX_JOURNAL_ENTRIES_PER_DRAFT;
+            });
+  }
+
+  /**
+   * Commits {@code draft}, which has the required journal, with the events of the previous call.
+   * The versions of the next events are downloaded meanwhile, so that they delay no proposal.
+   */
+  private void includeEvents(BucketLister activeLister, MarkerDraft draft) throws IOException {
     PassCompleted pass = null;
     for (Event event : pendingEvents) {
       switch (event) {
-        case VersionFound found -> draft.requireVersion(found.version().toReference(), false);
+        case VersionFound found -> draft.requireListedVersion(found.version());
         case PassCompleted completed -> pass = completed;
       }
     }
-    draft.resolveVersions(connection.bucket(), connection.journal(), requiredJournalOffset);
-    commitDraft(draft, progress.journalOffset(), pass);
+    commitDraft(draft, requiredJournalOffset, pass);
     pendingEvents.clear();
     if (pass != null) {
       versionIndex.advanceListedSecond(pass.listing().listedSecond());
@@ -290,7 +336,12 @@ public final class MarkerBuilder implements AutoCloseable {
       includedPassNumber = pass.passNumber();
       activeLister.confirmPass();
     }
-    return true;
+    activeLister.drainEvents(pendingEvents, MAX_EVENTS_PER_STEP);
+    for (Event event : pendingEvents) {
+      if (event instanceof VersionFound found) {
+        startPrefetcher().prefetchVersion(found.version().toReference(), false);
+      }
+    }
   }
 
   private MarkerDraft createDraft() {
@@ -305,9 +356,17 @@ public final class MarkerBuilder implements AutoCloseable {
     return prefetcher;
   }
 
-  /** Appends the draft's nodes. The tip and the index change only after all are acknowledged. */
+  /**
+   * Resolves the draft, and appends its nodes. The tip and the index change only after all are
+   * acknowledged.
+   */
   private void commitDraft(MarkerDraft draft, long journalOffset, @Nullable PassCompleted pass)
       throws IOException {
+    draft.resolveVersions(
+        connection.bucket(),
+        connection.journal(),
+        requiredJournalOffset,
+        progress.newestVersion() == null ? 0 : progress.newestVersion().modifiedSecond());
     long maxSecond =
         draft.getEntries().stream()
             .mapToLong(entry -> entry.version().modifiedSecond())
@@ -341,23 +400,24 @@ public final class MarkerBuilder implements AutoCloseable {
     List<DependencyToken> tokens = splitDependencies(draft.listDependencies(journalOffset));
     verification = createVerification();
     Thread.startVirtualThread(verification);
-    Link link = getTip();
+    List<Function<Link, MarkerNode>> factories = new ArrayList<>();
     for (int index = 0; index < Math.max(entryChunks.size(), tokens.size()); index++) {
-      link =
-          connection
-              .markers()
-              .appendNode(
-                  new MarkerNode(
-                      link,
-                      next,
-                      index < entryChunks.size() ? entryChunks.get(index) : List.of(),
-                      index < tokens.size() ? tokens.get(index) : DependencyToken.EMPTY,
-                      index == 0 ? draft.getUntrackedCount() : 0));
+      List<Entry> entries = index < entryChunks.size() ? entryChunks.get(index) : List.of();
+      DependencyToken token = index < tokens.size() ? tokens.get(index) : DependencyToken.EMPTY;
+      int untrackedCount = index == 0 ? draft.getUntrackedCount() : 0;
+      factories.add(parent -> new MarkerNode(parent, next, entries, token, untrackedCount));
     }
+    Link link = connection.markers().appendPath(getTip(), factories);
+    Map<String, Set<String>> versionIdsByKey = new HashMap<>();
     for (Entry entry : draft.getEntries()) {
-      versionIndex.addVersion(entry.version());
-      startPrefetcher().discardKey(entry.version().key());
+      ObjectVersion version = entry.version();
+      versionIndex.addVersion(version);
+      versionIdsByKey.computeIfAbsent(version.key(), _ -> new HashSet<>()).add(version.versionId());
+      if (entry.isSuperseded()) {
+        connection.values().discardValue(version);
+      }
     }
+    versionIdsByKey.forEach(startPrefetcher()::discardLookups);
     progress = next;
     path.add(link);
   }

@@ -22,12 +22,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what one step adds to a marker. It changes nothing, so a failed one is discarded. */
 final class MarkerDraft {
@@ -35,7 +37,8 @@ final class MarkerDraft {
 
   private record VersionName(String key, String versionId) {}
 
-  private record Requirement(VersionReference reference, boolean isJournaled) {}
+  private record Requirement(
+      VersionReference reference, boolean isJournaled, @Nullable ObjectVersion listedVersion) {}
 
   private final BucketNames names;
   private final VersionIndex versionIndex;
@@ -46,14 +49,19 @@ final class MarkerDraft {
   /** Not yet compared with the cut. */
   private final List<Requirement> requirements = new ArrayList<>();
 
-  private final Map<String, Request> requests = new TreeMap<>();
+  /** Ordered by each key's last requirement. */
+  private final SequencedMap<String, Request> requests = new LinkedHashMap<>();
+
   private final Set<VersionName> foundVersions = new HashSet<>();
 
   /** The keys of required versions that are in the cut if a listing has shown them. */
   private final Set<String> listedKeys = new HashSet<>();
 
   private final List<Entry> entries = new ArrayList<>();
+
+  /** The delete markers that are not known to be above an object. */
   private final Set<ObjectVersion> redundantMarkers = new HashSet<>();
+
   private final DependencyAccumulator dependencies = new DependencyAccumulator();
   private int untrackedCount;
 
@@ -96,8 +104,16 @@ final class MarkerDraft {
 
   void requireVersion(VersionReference reference, boolean isJournaled) {
     if (reference.key().getBytes(UTF_8).length <= MAX_KEY_BYTES) {
-      requirements.add(new Requirement(reference, isJournaled));
+      requirements.add(new Requirement(reference, isJournaled, null));
     }
+  }
+
+  void requireListedVersion(ObjectVersion version) {
+    requirements.add(new Requirement(version.toReference(), false, version));
+  }
+
+  int countRequirements() {
+    return requirements.size();
   }
 
   /** Turns the requirements into requests for the versions that the cut may lack. */
@@ -115,7 +131,7 @@ final class MarkerDraft {
               || !unversionedWrites.precedesSnapshot(reference.modifiedSecond()))) {
         unversionedKeys.add(reference.key());
       }
-      createRequest(reference, required.isJournaled());
+      createRequest(reference, required);
     }
     var _ =
         ParallelCalls.mapInParallel(
@@ -135,7 +151,7 @@ final class MarkerDraft {
         : reference;
   }
 
-  private void createRequest(VersionReference reference, boolean isJournaled) {
+  private void createRequest(VersionReference reference, Requirement required) {
     if (isCached(reference)) {
       return;
     }
@@ -145,8 +161,12 @@ final class MarkerDraft {
     }
     Request request = requests.computeIfAbsent(reference.key(), Request::new);
     request.versionIds().add(reference.versionId());
-    if (isJournaled) {
+    requests.putLast(reference.key(), request);
+    if (required.isJournaled()) {
       request.journaledIds().add(reference.versionId());
+    }
+    if (required.listedVersion() != null) {
+      request.listedVersions().put(reference.versionId(), required.listedVersion());
     }
   }
 
@@ -154,21 +174,26 @@ final class MarkerDraft {
    * Finds the required versions in the bucket, and their tokens.
    *
    * @param journalOffset the marker will include the journal up to here
+   * @param provenSecond the time of the cut's newest version that {@link #provesHistory}
    */
-  void resolveVersions(Bucket bucket, Journal journal, long journalOffset) throws IOException {
+  void resolveVersions(Bucket bucket, Journal journal, long journalOffset, long provenSecond)
+      throws IOException {
     createRequests(bucket);
     removeHiddenKeys();
     Map<ObjectVersion, DependencyToken> metadataTokens = new HashMap<>();
     List<Request> requestList = List.copyOf(requests.values());
     List<Resolution> resolutions =
-        ParallelCalls.mapInParallel(
-            requestList,
-            request -> KeyResolver.resolveKey(bucket, prefetcher, versionIndex, request));
+        new ArrayList<>(
+            ParallelCalls.mapInParallel(
+                requestList,
+                request -> KeyResolver.resolveKey(bucket, prefetcher, versionIndex, request)));
+    listFinalDeletion(bucket, requestList, resolutions, provenSecond);
     for (int index = 0; index < requestList.size(); index++) {
       Request request = requestList.get(index);
       Resolution resolution = resolutions.get(index);
       entries.addAll(resolution.entries());
       redundantMarkers.addAll(resolution.redundantMarkers());
+      redundantMarkers.addAll(resolution.unlistedMarkers());
       metadataTokens.putAll(resolution.metadataTokens());
       request.versionIds().stream()
           .filter(versionId -> !resolution.missingIds().contains(versionId))
@@ -176,6 +201,31 @@ final class MarkerDraft {
     }
     if (!metadataTokens.isEmpty()) {
       addUnjournaledTokens(metadataTokens, journal, journalOffset);
+    }
+  }
+
+  /**
+   * Resolves the last write again if it is a deletion of a new second. An old disk lacks that write
+   * first, and only a listing shows whether its absence would prove a loss.
+   */
+  private void listFinalDeletion(
+      Bucket bucket, List<Request> requestList, List<Resolution> resolutions, long provenSecond)
+      throws IOException {
+    for (int index = resolutions.size() - 1; index >= 0; index--) {
+      Resolution resolution = resolutions.get(index);
+      Entry state =
+          resolution.entries().stream()
+              .filter(entry -> !entry.isSuperseded())
+              .findFirst()
+              .orElse(null);
+      if (state != null) {
+        if (resolution.unlistedMarkers().contains(state.version())
+            && state.version().modifiedSecond() > provenSecond) {
+          resolutions.set(
+              index, KeyResolver.resolveByListing(bucket, versionIndex, requestList.get(index)));
+        }
+        return;
+      }
     }
   }
 
@@ -220,8 +270,7 @@ final class MarkerDraft {
   }
 
   private boolean isCached(VersionReference reference) {
-    return reference.isDirectoryPlaceholder()
-        || versionIndex.containsVersion(reference.key(), reference.versionId());
+    return reference.isDirectoryPlaceholder() || versionIndex.containsVersion(reference);
   }
 
   /** A client that states a false time only harms its own write. */
@@ -251,12 +300,14 @@ final class MarkerDraft {
     Map<VersionName, DependencyToken> writeTokens = new HashMap<>();
     Map<String, List<DependencyToken>> intentTokens = new HashMap<>();
     metadataTokens.keySet().forEach(version -> intentTokens.put(version.key(), new ArrayList<>()));
-    long endOffset = journal.readEndOffset();
-    for (long offset = startOffset; offset < endOffset; ) {
-      offset =
-          journal.readEntries(
-              offset, endOffset, entry -> collectTokens(entry, writeTokens, intentTokens));
-    }
+    var _ =
+        journal.readEntries(
+            startOffset,
+            journal.readEndOffset(),
+            (entry, _) -> {
+              collectTokens(entry, writeTokens, intentTokens);
+              return true;
+            });
     metadataTokens.forEach(
         (version, metadataToken) -> {
           DependencyToken writeToken =

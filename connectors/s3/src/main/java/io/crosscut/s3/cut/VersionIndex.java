@@ -2,11 +2,20 @@ package io.crosscut.s3.cut;
 
 import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.cut.UnseenVersions.Deletion;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import io.crosscut.s3client.VersionReference;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * A bounded cache of the recent versions that a marker includes, by 64-bit fingerprint.
@@ -18,12 +27,27 @@ import java.util.LongSummaryStatistics;
  * evicted. Including an uncertain version again costs only link bytes.
  */
 public final class VersionIndex {
-  /** The most that a hash table of 4 Mi slots, 64 MiB, holds. */
-  private static final int MAX_VERSION_COUNT = 3_000_000;
+  /** 96 MB. */
+  private static final int MAX_VERSION_COUNT = 12_000_000;
 
-  private final Long2LongOpenHashMap secondsByFingerprint = new Long2LongOpenHashMap();
+  /** A deletion's record, with a listing's copy, takes the memory of that many objects. */
+  private static final int DELETION_WEIGHT = 12;
+
+  private static final int MAX_RECENT_COUNT = 90_000;
+
+  /** The sorted fingerprints of each second's objects. An array is never modified. */
+  private final NavigableMap<Long, long[]> fingerprintsBySecond = new TreeMap<>();
+
+  /** The objects that {@link #fingerprintsBySecond} lacks yet. The two sets below have them. */
+  private final NavigableMap<Long, LongList> unsortedFingerprintsBySecond = new TreeMap<>();
+
+  /** The last additions, which can be found without their time. */
+  private LongSet recentFingerprints = new LongOpenHashSet();
+
+  private LongSet previousFingerprints = new LongOpenHashSet();
   private final Long2ObjectMap<Deletion> deletionsByFingerprint = new Long2ObjectOpenHashMap<>();
   private final int maxVersionCount;
+  private long objectCount;
   private long listedSecond;
   private long uncertainSecond;
 
@@ -38,27 +62,36 @@ public final class VersionIndex {
   }
 
   public synchronized void addVersion(ObjectVersion version) {
-    if (version.modifiedSecond() < listedSecond) {
+    long fingerprint = version.computeFingerprint();
+    long second = version.modifiedSecond();
+    if (second < listedSecond || containsFingerprint(fingerprint, second)) {
       return;
     }
-    secondsByFingerprint.put(version.computeFingerprint(), version.modifiedSecond());
     if (version.isDeleteMarker()) {
-      deletionsByFingerprint.put(version.computeFingerprint(), Deletion.fromMarker(version));
+      deletionsByFingerprint.put(fingerprint, Deletion.fromMarker(version));
+    } else {
+      addObject(fingerprint, second);
     }
-    // A deletion's record takes about as much memory as three more versions.
-    if (secondsByFingerprint.size() + 3L * deletionsByFingerprint.size() >= maxVersionCount) {
+    if (objectCount + (long) DELETION_WEIGHT * deletionsByFingerprint.size() >= maxVersionCount) {
+      sortFingerprints();
       LongSummaryStatistics seconds =
-          secondsByFingerprint.values().longStream().summaryStatistics();
+          LongStream.concat(
+                  fingerprintsBySecond.keySet().stream().mapToLong(Long::longValue),
+                  deletionsByFingerprint.values().stream().mapToLong(Deletion::modifiedSecond))
+              .summaryStatistics();
       evictBefore(seconds.getMin() + (seconds.getMax() - seconds.getMin()) / 2 + 1);
     }
   }
 
-  synchronized boolean containsVersion(String key, String versionId) {
-    return secondsByFingerprint.containsKey(ObjectVersion.computeFingerprint(key, versionId));
+  /** Without the time in {@code reference}, it finds only deletions and the last additions. */
+  synchronized boolean containsVersion(VersionReference reference) {
+    return containsFingerprint(
+        ObjectVersion.computeFingerprint(reference.key(), reference.versionId()),
+        reference.modifiedSecond());
   }
 
-  boolean containsVersion(ObjectVersion version) {
-    return containsVersion(version.key(), version.versionId());
+  synchronized boolean containsVersion(ObjectVersion version) {
+    return containsFingerprint(version.computeFingerprint(), version.modifiedSecond());
   }
 
   synchronized boolean isListed(long modifiedSecond) {
@@ -76,14 +109,50 @@ public final class VersionIndex {
   }
 
   synchronized UnseenVersions copyVersions() {
+    sortFingerprints();
     return new UnseenVersions(
-        new LongOpenHashSet(secondsByFingerprint.keySet()),
-        new Long2ObjectOpenHashMap<>(deletionsByFingerprint));
+        new TreeMap<>(fingerprintsBySecond), new Long2ObjectOpenHashMap<>(deletionsByFingerprint));
+  }
+
+  /** Allows one second, as {@link #mayInclude} does. */
+  private boolean containsFingerprint(long fingerprint, long second) {
+    return recentFingerprints.contains(fingerprint)
+        || previousFingerprints.contains(fingerprint)
+        || deletionsByFingerprint.containsKey(fingerprint)
+        || fingerprintsBySecond.subMap(second - 1, second + 2).values().stream()
+            .anyMatch(fingerprints -> Arrays.binarySearch(fingerprints, fingerprint) >= 0);
+  }
+
+  private void addObject(long fingerprint, long second) {
+    if (recentFingerprints.size() == MAX_RECENT_COUNT) {
+      sortFingerprints();
+      previousFingerprints = recentFingerprints;
+      recentFingerprints = new LongOpenHashSet(MAX_RECENT_COUNT);
+    }
+    recentFingerprints.add(fingerprint);
+    unsortedFingerprintsBySecond.computeIfAbsent(second, _ -> new LongArrayList()).add(fingerprint);
+    objectCount++;
+  }
+
+  private void sortFingerprints() {
+    // One second at a time, so that the heap never has a second copy of all arrays.
+    for (Map.Entry<Long, LongList> next;
+        (next = unsortedFingerprintsBySecond.pollFirstEntry()) != null; ) {
+      LongList added = next.getValue();
+      added.addElements(
+          0, fingerprintsBySecond.getOrDefault(next.getKey(), LongArrays.EMPTY_ARRAY));
+      long[] fingerprints = added.toLongArray();
+      Arrays.sort(fingerprints);
+      fingerprintsBySecond.put(next.getKey(), fingerprints);
+    }
   }
 
   private void evictBefore(long second) {
     uncertainSecond = Math.max(uncertainSecond, second);
-    secondsByFingerprint.values().removeIf((long modifiedSecond) -> modifiedSecond < second);
+    sortFingerprints();
+    Map<Long, long[]> evicted = fingerprintsBySecond.headMap(second);
+    objectCount -= evicted.values().stream().mapToLong(fingerprints -> fingerprints.length).sum();
+    evicted.clear();
     deletionsByFingerprint.values().removeIf(deletion -> deletion.modifiedSecond() < second);
   }
 }

@@ -2,6 +2,7 @@ package io.crosscut.s3.log;
 
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.s3.log.TopicReader.Batch;
+import io.crosscut.s3.log.TopicReader.TopicRecord;
 import io.crosscut.s3client.JournalEntry;
 import io.crosscut.s3client.MetadataToken;
 import java.io.IOException;
@@ -11,6 +12,11 @@ import java.util.function.Consumer;
 
 /** The topic to which a bucket's clients publish. For one thread. */
 public final class Journal {
+  /** Returns whether the reading continues. */
+  public interface EntryConsumer {
+    boolean acceptEntry(JournalEntry entry, long nextOffset) throws IOException;
+  }
+
   /** Any client can publish a record that is no entry. It counts as one untracked write. */
   private static final JournalEntry INVALID_ENTRY =
       new JournalEntry(JournalEntry.Kind.INTENT, MetadataToken.UNKNOWN, List.of());
@@ -70,15 +76,23 @@ public final class Journal {
         kafka, topic, value -> JournalEntry.decodeEntry(value).ifPresent(listener));
   }
 
-  /** Passes the next entries to {@code consumer}, and returns the offset after them. */
-  public long readEntries(long startOffset, long endOffset, Consumer<JournalEntry> consumer)
+  /**
+   * Passes the entries from {@code startOffset} to {@code consumer}, with the offset after each.
+   * Returns {@code endOffset}, or the offset after the entry for which {@code consumer} returned
+   * false.
+   */
+  public long readEntries(long startOffset, long endOffset, EntryConsumer consumer)
       throws IOException {
-    Batch batch = reader.readBatch(startOffset, endOffset);
-    batch
-        .records()
-        .forEach(
-            record ->
-                consumer.accept(JournalEntry.decodeEntry(record.value()).orElse(INVALID_ENTRY)));
-    return batch.endOffset();
+    for (long offset = startOffset; offset < endOffset; ) {
+      Batch batch = reader.readBatch(offset, endOffset);
+      for (TopicRecord record : batch.records()) {
+        JournalEntry entry = JournalEntry.decodeEntry(record.value()).orElse(INVALID_ENTRY);
+        if (!consumer.acceptEntry(entry, record.offset() + 1)) {
+          return record.offset() + 1;
+        }
+      }
+      offset = batch.endOffset();
+    }
+    return endOffset;
   }
 }

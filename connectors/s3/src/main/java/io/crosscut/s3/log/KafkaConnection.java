@@ -21,6 +21,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -106,13 +107,10 @@ public final class KafkaConnection implements Closeable {
     }
   }
 
-  /** Appends to partition 0, and returns the offset once all in-sync replicas have the record. */
-  long appendRecord(String topic, byte[] value) throws IOException {
+  /** Starts to append to partition 0. The result follows all in-sync replicas' acknowledgement. */
+  Future<RecordMetadata> sendRecord(String topic, byte[] value) throws IOException {
     try {
-      return awaitReply(
-              "write to topic '" + topic + "'",
-              producer.send(new ProducerRecord<>(topic, 0, null, value)))
-          .offset();
+      return producer.send(new ProducerRecord<>(topic, 0, null, value));
     } catch (KafkaException e) {
       throw new IOException("cannot write to topic '" + topic + "': " + e.getMessage(), e);
     }

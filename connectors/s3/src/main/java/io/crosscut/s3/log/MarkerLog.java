@@ -8,10 +8,15 @@ import io.crosscut.s3.log.TopicReader.Batch;
 import io.crosscut.s3.log.TopicReader.TopicRecord;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.apache.kafka.clients.producer.RecordMetadata;
 
 /** The marker topic, with a cache from which an agent that is caught up reads. Thread-safe. */
 public final class MarkerLog {
@@ -29,6 +34,9 @@ public final class MarkerLog {
 
   private long cacheBytes;
 
+  /** The offset that the next node gets unless another process appends one; -1 if unknown. */
+  private volatile long predictedOffset = -1;
+
   public MarkerLog(KafkaConnection kafka, String topic) throws IOException {
     this.kafka = kafka;
     this.topic = topic;
@@ -37,9 +45,38 @@ public final class MarkerLog {
 
   public Link appendNode(MarkerNode node) throws IOException {
     byte[] value = node.encodeNode();
-    long offset = kafka.appendRecord(topic, value);
-    cacheValue(offset, value);
-    return new Link(offset, computeHash(value));
+    return awaitAppend(value, kafka.sendRecord(topic, value));
+  }
+
+  /**
+   * Appends a path from {@code parent}, and returns its end. All nodes are sent at once, with the
+   * predicted offsets of their parents. Nothing refers to those after a wrong prediction, which are
+   * appended again one at a time.
+   *
+   * @param factories each creates a node from its parent
+   */
+  public Link appendPath(Link parent, List<Function<Link, MarkerNode>> factories)
+      throws IOException {
+    long firstOffset = predictedOffset;
+    List<byte[]> values = new ArrayList<>();
+    List<Future<RecordMetadata>> replies = new ArrayList<>();
+    Link link = parent;
+    for (int index = 0; firstOffset >= 0 && index < factories.size(); index++) {
+      byte[] value = factories.get(index).apply(link).encodeNode();
+      values.add(value);
+      replies.add(kafka.sendRecord(topic, value));
+      link = new Link(firstOffset + index, computeHash(value));
+    }
+    link = parent;
+    boolean isPredicted = firstOffset >= 0;
+    for (int index = 0; index < factories.size(); index++) {
+      link =
+          isPredicted
+              ? awaitAppend(values.get(index), replies.get(index))
+              : appendNode(factories.get(index).apply(link));
+      isPredicted &= link.offset() == firstOffset + index;
+    }
+    return link;
   }
 
   /** Throws {@link SourceTrimmedException} if the topic has no such node. */
@@ -86,6 +123,14 @@ public final class MarkerLog {
               .formatted(end.offset(), topic, start.offset()));
     }
     return path;
+  }
+
+  private Link awaitAppend(byte[] value, Future<RecordMetadata> reply) throws IOException {
+    predictedOffset = -1;
+    long offset = kafka.awaitReply("write to topic '" + topic + "'", reply).offset();
+    predictedOffset = offset + 1;
+    cacheValue(offset, value);
+    return new Link(offset, computeHash(value));
   }
 
   private byte[] readValue(long offset) throws IOException {

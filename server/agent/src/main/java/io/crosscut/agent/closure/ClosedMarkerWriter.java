@@ -58,6 +58,10 @@ public final class ClosedMarkerWriter implements MarkerWriter {
     final Consumer<Message> leader;
     boolean isStarted;
     volatile boolean isReplaced;
+
+    /** Whether the last task was a step of the preparation, which has no reply. */
+    volatile boolean isPreparing;
+
     @Nullable MarkerProposer proposer;
 
     Closure(ProposeMarker request, Consumer<Message> leader) {
@@ -417,7 +421,12 @@ public final class ClosedMarkerWriter implements MarkerWriter {
                     ? Optional.<MarkerProposal>empty()
                     : computeProposal(current, request),
             proposal -> {
-              if (!current.isReplaced) {
+              if (current.isReplaced) {
+                return;
+              }
+              if (current.isPreparing) {
+                runRound(current, request);
+              } else {
                 proposal.ifPresentOrElse(current.leader, this::joinClosure);
               }
             },
@@ -432,12 +441,17 @@ public final class ClosedMarkerWriter implements MarkerWriter {
   private Optional<MarkerProposal> computeProposal(Closure current, ExtendMarker request)
       throws IOException {
     if (current.proposer == null) {
+      current.isPreparing = false;
       MarkerEntry previous = requireNonNull(context.journal().getLastEntry());
       if (previous.getEpoch() != current.request.firstEpoch() - 1) {
         // Another leader's closure of these epochs was committed meanwhile.
         return Optional.empty();
       }
       verifyJournal(current.request);
+      current.isPreparing = !source.prepareProposal(previous.marker());
+      if (current.isPreparing) {
+        return Optional.empty();
+      }
       current.proposer =
           new MarkerProposer(
               context.platform().clock(), context.source(), source, current.request, previous);

@@ -62,6 +62,11 @@ public final class ClosureAdapter implements CutClosure, EndObserver {
   }
 
   @Override
+  public boolean prepareProposal(Marker previous) throws IOException {
+    return readLog("read the backlog", () -> closure.prepareProposal(previous));
+  }
+
+  @Override
   public Set<Long> listStreamIds() throws IOException {
     return readLog("list the streams", closure::listStreamIds);
   }

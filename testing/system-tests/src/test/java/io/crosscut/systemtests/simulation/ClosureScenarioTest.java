@@ -44,6 +44,18 @@ final class ClosureScenarioTest {
     assertThat(run.finishScenario().savedEpochs().listRanges()).hasSize(1);
   }
 
+  /** KB1854. */
+  @Test
+  void preparesAProposalInSteps() throws IOException {
+    ExternalServer server = run.getServers().getFirst();
+    server.backlogStepCount = 50;
+
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(server.backlogStepCount).isZero();
+    assertThat(run.finishScenario().savedEpochs().listRanges()).hasSize(1);
+  }
+
   @Test
   void sourcesThatAlwaysNeedNewProposalsStopNoCut() throws IOException {
     run.getServers().forEach(server -> server.alwaysNeedsNewProposals = true);

@@ -44,6 +44,9 @@ final class ExternalServer {
 
   boolean delaysSnapshot;
 
+  /** The next proposal needs this many steps of preparation. */
+  int backlogStepCount;
+
   /** Each proposal lacks the stream's id, as if the stream had appeared just afterwards. */
   boolean listsStreamLate;
 

@@ -113,9 +113,18 @@ final class ExternalSource implements Source, CutClosure {
   }
 
   @Override
+  public boolean prepareProposal(Marker previous) {
+    server.backlogStepCount = Math.max(0, server.backlogStepCount - 1);
+    return server.backlogStepCount == 0;
+  }
+
+  @Override
   public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
       throws IOException {
     requireReachable();
+    if (server.backlogStepCount > 0) {
+      throw new AssertionError("the proposal has not been prepared");
+    }
     Content end =
         createContent(server.log.size(), Content.decodeMarker(requireNonNull(previous)).extraIds);
     return LongStream.rangeClosed(firstEpoch, lastEpoch).mapToObj(end::encodeMarker).toList();
