@@ -204,6 +204,7 @@ class HostRun:
             (data_directory / "pg_hba.conf").write_text("host all all all trust\nhost replication all all trust\n")
         self.start_process(name, [find_postgres_program("postgres"), "-D", data_directory, f"--port={port}", f"--listen_addresses={host}",
                                   "--unix_socket_directories=", "--max_slot_wal_keep_size=10GB", "--max_wal_size=4GB"], user=SERVER_USER)
+        wait_until(f"{name} listens", lambda: "listening on" in (self.directory / f"{name}.log").read_text())
         psql = [find_postgres_program("psql"), "-XAtq", "-h", host, "-p", port, "-U", "postgres", "-c"]
         wait_until(f"{name} is a primary", lambda: run_command([*psql, "SELECT pg_is_in_recovery()"]) == "f\n")
         if is_new:
@@ -462,6 +463,12 @@ class HostRun:
 def main() -> None:
     options = parse_arguments()
     os.environ.update(AWS_EC2_METADATA_DISABLED="true", AWS_CONFIG_FILE=os.devnull, AWS_SHARED_CREDENTIALS_FILE=os.devnull, CROSSCUT_STARTUP_CACHE="off")
+    for port in range(options.base_port, options.base_port + 800):
+        for address in (options.host, "127.0.0.1"):
+            with socket.socket() as probe:
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                # Fails if another program listens there, before any client of this test connects to it.
+                probe.bind((address, port))
     options.directory.mkdir(parents=True)
     options.output.mkdir(parents=True, exist_ok=True)
     for signal_number in (signal.SIGTERM, signal.SIGALRM):

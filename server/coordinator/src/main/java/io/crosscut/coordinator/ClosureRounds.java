@@ -23,7 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,9 +171,11 @@ final class ClosureRounds {
     }
   }
 
-  boolean isAwaiting(ClosureMember member) {
+  Set<ClosureMember> listAwaitedMembers() {
     return participants.stream()
-        .anyMatch(participant -> participant.isAwaited && participant.member.equals(member));
+        .filter(participant -> participant.isAwaited)
+        .map(participant -> participant.member)
+        .collect(Collectors.toSet());
   }
 
   List<Participant> getParticipants() {

@@ -17,9 +17,12 @@ import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -118,12 +121,16 @@ final class CutCloser {
       reportDelays();
       platform.loop().schedule(TIMEOUT_NANOS, this::reportOverdueReplies);
     }
+    // This method runs for each reply of each source, so it looks up the writers only once.
+    Map<String, @Nullable ClosureMember> writersBySource = new HashMap<>();
     for (SourceHistory source : state.topology().listCurrentSources()) {
-      agents
-          .listClosureMembers(source)
-          .forEach(member -> member.confirmJoin(source.getName(), state.getClosedCuts()));
+      List<ClosureMember> members = agents.listClosureMembers(source);
+      members.forEach(member -> member.confirmJoin(source.getName(), state.getClosedCuts()));
+      writersBySource.put(
+          source.getName(),
+          selectWriter(source, members).map(writer -> writer.member).orElse(null));
     }
-    updateAwaitedSources(null);
+    updateAwaitedSources(writersBySource, Set.of());
     boolean isRetryDue = platform.clock().getMonotonicNanos() - proposedAtNanos >= TIMEOUT_NANOS;
     if (proposedCommand != null && proposedCommand.appliesTo(state)) {
       // Raft can drop a command. A duplicate no longer applies.
@@ -137,13 +144,13 @@ final class CutCloser {
     if (obstacle != null && !isRetryDue) {
       return;
     }
-    if (rounds == null || !canContinue(rounds)) {
+    if (rounds == null || !canContinue(rounds, writersBySource)) {
       startState = state;
       rounds = startRounds().orElse(null);
     } else if (rounds.advanceRounds()) {
       proposeCut(rounds.createCut(platform.clock().getWallMicros()));
     }
-    updateAwaitedSources(rounds);
+    updateAwaitedSources(writersBySource, rounds == null ? Set.of() : rounds.listAwaitedMembers());
   }
 
   private void proposeCut(ClosedCut cut) {
@@ -195,15 +202,13 @@ final class CutCloser {
     platform.loop().schedule(TIMEOUT_NANOS, this::reportOverdueReplies);
   }
 
-  /** {@code current} has read all replies. */
-  private void updateAwaitedSources(@Nullable ClosureRounds current) {
-    for (SourceHistory source : state.topology().listCurrentSources()) {
-      ClosureMember writer = findWriter(source).map(found -> found.member).orElse(null);
-      awaited.updateSource(
-          source.getName(),
-          writer,
-          writer != null && current != null && current.isAwaiting(writer));
-    }
+  /** {@code awaitedMembers} has no member with an unread reply. */
+  private void updateAwaitedSources(
+      Map<String, @Nullable ClosureMember> writersBySource, Set<ClosureMember> awaitedMembers) {
+    writersBySource.forEach(
+        (source, writer) ->
+            awaited.updateSource(
+                source, writer, writer != null && awaitedMembers.contains(writer)));
   }
 
   /** Lets a candidate replace a writer that delays the closure (rule 29). */
@@ -227,12 +232,16 @@ final class CutCloser {
     platform.loop().schedule(REPORT_INTERVAL_NANOS, this::reportDelays);
   }
 
+  private Optional<Participant> findWriter(SourceHistory source) {
+    return selectWriter(source, agents.listClosureMembers(source));
+  }
+
   /**
    * Returns the proposing agent of the highest term. If the log has lost markers, only the standbys
    * know which of them another agent has shipped.
    */
-  private Optional<Participant> findWriter(SourceHistory source) {
-    return agents.listClosureMembers(source).stream()
+  private Optional<Participant> selectWriter(SourceHistory source, List<ClosureMember> members) {
+    return members.stream()
         .map(
             member ->
                 new Participant(
@@ -251,17 +260,17 @@ final class CutCloser {
         .toList();
   }
 
-  private boolean canContinue(ClosureRounds current) {
+  private boolean canContinue(
+      ClosureRounds current, Map<String, @Nullable ClosureMember> writersBySource) {
     return state.incarnation() == startState.incarnation()
         && state.topology().epoch() == startState.topology().epoch()
         && current.getParticipants().stream()
             .allMatch(
                 participant ->
                     !awaited.isAbsent(participant.source.getName())
-                        && findWriter(participant.source)
-                            .filter(writer -> writer.member.equals(participant.member))
-                            .filter(writer -> writer.join.equals(participant.join))
-                            .isPresent());
+                        && participant.member.equals(
+                            writersBySource.get(participant.source.getName()))
+                        && participant.join.equals(participant.member.getJoin()));
   }
 
   /** Returns empty until an epoch has ended, and every source has a writer or is absent. */

@@ -197,7 +197,7 @@ class ClosureRoundsTest {
     assertThat(rounds.advanceRounds()).isFalse();
     assertThat(listReceivers(ObserveEnds.class)).containsExactly("bus", "audit");
     assertThat(listReceivers(ProposeMarker.class)).isEmpty();
-    assertThat(participants).filteredOn(each -> rounds.isAwaiting(each.member)).containsOnly(audit);
+    assertThat(rounds.listAwaitedMembers()).containsOnly(audit.member);
 
     requests.clear();
     audit.member.acceptMessage(new EndsObserved(CLOSURE_ID, ends));
