@@ -64,6 +64,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- For each test without a @Timeout. -->
     <tests.defaultTimeout>10m</tests.defaultTimeout>
+    <tests.jvmOptions/>
     <!-- Only the client libraries are published. -->
     <maven.deploy.skip>true</maven.deploy.skip>
     <!-- ArrayRecordComponent: messages carry payloads as arrays and are never compared or hashed. -->
@@ -227,7 +228,7 @@
           <version>3.6.1</version>
           <configuration>
             <!-- The default limit is a quarter of the memory for each of the concurrent forks. -->
-            <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${tests.jvmOptions}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
             <systemPropertyVariables>

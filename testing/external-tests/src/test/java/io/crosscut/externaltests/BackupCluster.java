@@ -176,8 +176,12 @@ final class BackupCluster implements Closeable {
     command.addAll(List.of("--config", configFile.toString()));
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    builder.environment().put("CROSSCUT_CLASSPATH", System.getProperty("java.class.path"));
-    builder.environment().put("CROSSCUT_JAVA_OPTIONS", "-Djava.io.tmpdir=" + directory);
+    if (System.getenv("CROSSCUT_BUILD") == null) {
+      builder.environment().put("CROSSCUT_CLASSPATH", System.getProperty("java.class.path"));
+    }
+    builder
+        .environment()
+        .merge("CROSSCUT_JAVA_OPTIONS", " -Djava.io.tmpdir=" + directory, String::concat);
     return builder;
   }
 

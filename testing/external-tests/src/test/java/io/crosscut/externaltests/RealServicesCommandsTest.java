@@ -95,8 +95,12 @@ class RealServicesCommandsTest {
                 .map(Object::toString)
                 .toList());
     command.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    command.environment().put("CROSSCUT_CLASSPATH", System.getProperty("java.class.path"));
-    command.environment().put("CROSSCUT_JAVA_OPTIONS", "-Djava.io.tmpdir=" + directory);
+    if (System.getenv("CROSSCUT_BUILD") == null) {
+      command.environment().put("CROSSCUT_CLASSPATH", System.getProperty("java.class.path"));
+    }
+    command
+        .environment()
+        .merge("CROSSCUT_JAVA_OPTIONS", " -Djava.io.tmpdir=" + directory, String::concat);
     return Commands.runCommand(command, TIMEOUT);
   }
 

@@ -71,7 +71,9 @@ final class CrosscutProcess {
     if (System.getenv("CROSSCUT_BUILD") == null) {
       builder.environment().put("CROSSCUT_CLASSPATH", System.getProperty("java.class.path"));
     }
-    builder.environment().put("CROSSCUT_JAVA_OPTIONS", "-Djava.io.tmpdir=" + scratchDirectory);
+    builder
+        .environment()
+        .merge("CROSSCUT_JAVA_OPTIONS", " -Djava.io.tmpdir=" + scratchDirectory, String::concat);
     process = builder.start();
   }
 

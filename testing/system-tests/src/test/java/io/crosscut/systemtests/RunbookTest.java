@@ -58,7 +58,9 @@ class RunbookTest {
       builder.environment().put("CROSSCUT_CLASSPATH", System.getProperty("java.class.path"));
     }
     // The hosts' processes have equal ids, and would share files in the default directory.
-    builder.environment().put("CROSSCUT_JAVA_OPTIONS", "-Djava.io.tmpdir=" + directory);
+    builder
+        .environment()
+        .merge("CROSSCUT_JAVA_OPTIONS", " -Djava.io.tmpdir=" + directory, String::concat);
     Process process = builder.start();
     try {
       return process.waitFor();

@@ -143,6 +143,7 @@ public final class KafkaBroker {
                 "-Xmx1g",
                 "-XX:+UseSerialGC",
                 "-XX:-UsePerfData",
+                "-XX:TieredStopAtLevel=" + Integer.getInteger("crosscut.kafka.maxCompilerTier", 4),
                 "--enable-native-access=ALL-UNNAMED",
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=info",
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
