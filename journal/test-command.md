@@ -66,3 +66,18 @@ The summary now has each failed test's message, causes and first frames, in at m
 | `RunbookTest` | `dependents` started after the newest marker on any standby (25), while the rebuild had restored the newest complete data (23). It omitted three rows | The standbys' directories of the failed run | It starts after the last saved cut before the divergence |
 
 Reading for the second showed that standbys report a committed hold, release or acknowledgement only after a further sync. Those commands now wait until two report it. No test had failed for that.
+
+## Eight cores
+
+CI moved from 32 cores and 125 GB to 8 cores and 32 GB. The rule of one fork for every 8 cores would have run everything in sequence, in an estimated 115 minutes against a limit of 90.
+No test was removed or changed in its limits.
+
+| Measurement, with two forks, beside other builds | Change |
+|---|---|
+| Three test clusters took 25 GB, and each standby 743 MB. Compilers had used 35% of the nodes' CPU time | `system`, `external` and `connectors` use only the first compiler tier, and touch no heap at the start. A standby then takes 230 MB. The heap limits are the same |
+| The external tests' nodes started without the start-up cache | They run the launcher's build, like the system tests |
+| `scenarios` took 59 CPU minutes, `checks` 12, and 36 of the 97 mutants 23 | They are deterministic, so `checks` runs first and the simulations last. A timing failure now shows early |
+| `FleetFailoverTest` had no catalog leader for 15 s, for the second time on starved cores | `.ci/run` raises the weight of its session |
+
+The last cause is inferred from the logs, and was not forced. The leader was lost just after the promoted nodes had started. Each of them has a session of its own, and so as much CPU as all standbys, tests and builds together.
+`RaftTiming` may prolong such an outage: a measured latency of 2 s raises the election timeout to between 10 and 45 s.
