@@ -1,11 +1,10 @@
 package io.crosscut.externalclient;
 
-import java.util.Iterator;
+import io.crosscut.externalclient.DependencyLog.Entry;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The dependencies that an acknowledged write has stored in a destination which may not be backed
@@ -15,16 +14,13 @@ import java.util.function.Consumer;
  * tokens would renew each other's copy for ever, also one of a lost write.
  */
 final class CarriedDependencies {
-  private record Entry(
-      ExternalDependency dependency, long sequence, long destinationId, long carriedAtNanos) {}
-
   private final int maxRememberedBytes;
   private final int maxExportedBytes;
 
   /** In the order of their sequence numbers. */
   private final Map<ExternalDependency, Entry> entriesByKey = new LinkedHashMap<>();
 
-  private final NavigableMap<Long, Entry> liveEntriesBySequence = new TreeMap<>();
+  private final DependencyLog liveEntries = new DependencyLog();
   private long rememberedBytes;
 
   CarriedDependencies(int maxRememberedBytes, int maxExportedBytes) {
@@ -35,20 +31,19 @@ final class CarriedDependencies {
   /** {@code sequence} exceeds that of every earlier call. */
   void addDependency(
       ExternalDependency dependency, long sequence, long destinationId, long nowNanos) {
-    ExternalDependency key = getKey(dependency);
+    ExternalDependency key = DependencyLog.getKey(dependency);
     Entry known = entriesByKey.get(key);
     if (known != null) {
       // A lower position than an expired one is of a log that was rewound or created again.
       if (known.dependency.equals(dependency)
-          || (liveEntriesBySequence.containsKey(known.sequence)
-              && impliesDependency(known.dependency, dependency))) {
+          || (known.isInLog() && known.impliesDependency(dependency))) {
         return;
       }
       forgetEntry(known);
     }
     Entry entry = new Entry(dependency, sequence, destinationId, nowNanos);
     entriesByKey.put(key, entry);
-    liveEntriesBySequence.put(sequence, entry);
+    liveEntries.appendEntry(entry);
     rememberedBytes += DependencyAccumulator.computeMaxBytes(dependency);
     while (rememberedBytes > maxRememberedBytes) {
       forgetEntry(entriesByKey.values().iterator().next());
@@ -57,68 +52,56 @@ final class CarriedDependencies {
 
   /** Expires what {@code dependency} implies. */
   void expireDependency(ExternalDependency dependency) {
-    Entry known = entriesByKey.get(getKey(dependency));
-    if (known != null && impliesDependency(dependency, known.dependency)) {
-      liveEntriesBySequence.remove(known.sequence);
+    Entry known = entriesByKey.get(DependencyLog.getKey(dependency));
+    if (known != null
+        && (known.dependency.equals(dependency) || !known.impliesDependency(dependency))) {
+      liveEntries.removeEntry(known);
     }
   }
 
   void expireThroughSequence(long sequence) {
-    liveEntriesBySequence.headMap(sequence, true).clear();
+    Entry oldest;
+    while ((oldest = liveEntries.findOldestEntry()) != null && oldest.sequence <= sequence) {
+      liveEntries.removeEntry(oldest);
+    }
   }
 
   /** Returns whether any dependency has expired. */
   boolean expireCarriedBefore(long timeNanos) {
-    int previousCount = liveEntriesBySequence.size();
-    Iterator<Entry> entries = liveEntriesBySequence.values().iterator();
-    while (entries.hasNext() && entries.next().carriedAtNanos - timeNanos < 0) {
-      entries.remove();
+    boolean hasExpired = false;
+    Entry oldest;
+    while ((oldest = liveEntries.findOldestEntry()) != null
+        && oldest.carriedAtNanos - timeNanos < 0) {
+      liveEntries.removeEntry(oldest);
+      hasExpired = true;
     }
-    return liveEntriesBySequence.size() < previousCount;
+    return hasExpired;
   }
 
-  void visitAll(Consumer<ExternalDependency> visitor) {
-    liveEntriesBySequence.values().forEach(entry -> visitor.accept(entry.dependency));
+  /** The result has nulls. */
+  @Nullable Entry[] copyEntriesAfter(long sequence) {
+    return liveEntries.copyEntriesAfter(sequence);
   }
 
-  /** Visits those after {@code storedSequence} that another destination has stored. */
-  void visitUnstored(
-      long destinationId, long storedSequence, Consumer<ExternalDependency> visitor) {
-    for (Entry entry : liveEntriesBySequence.tailMap(storedSequence, false).values()) {
-      if (entry.destinationId != destinationId) {
+  /** Visits as many of the newest as fit into {@code maxExportedBytes}. */
+  void visitExported(Consumer<ExternalDependency> visitor) {
+    @Nullable Entry[] entries = copyEntriesAfter(0);
+    long byteCount = 0;
+    for (int index = entries.length - 1; index >= 0; index--) {
+      Entry entry = entries[index];
+      if (entry != null) {
+        byteCount += DependencyAccumulator.computeMaxBytes(entry.dependency);
+        if (byteCount > maxExportedBytes) {
+          return;
+        }
         visitor.accept(entry.dependency);
       }
     }
   }
 
-  /** Visits as many of the newest as fit into {@code maxExportedBytes}. */
-  void visitExported(Consumer<ExternalDependency> visitor) {
-    long byteCount = 0;
-    for (Entry entry : liveEntriesBySequence.descendingMap().values()) {
-      byteCount += DependencyAccumulator.computeMaxBytes(entry.dependency);
-      if (byteCount > maxExportedBytes) {
-        return;
-      }
-      visitor.accept(entry.dependency);
-    }
-  }
-
   private void forgetEntry(Entry entry) {
-    entriesByKey.remove(getKey(entry.dependency));
-    liveEntriesBySequence.remove(entry.sequence);
+    entriesByKey.remove(DependencyLog.getKey(entry.dependency));
+    liveEntries.removeEntry(entry);
     rememberedBytes -= DependencyAccumulator.computeMaxBytes(entry.dependency);
-  }
-
-  /** Requires that both have the same key. */
-  private static boolean impliesDependency(ExternalDependency left, ExternalDependency right) {
-    return !(left instanceof PositionDependency position)
-        || position.position() >= ((PositionDependency) right).position();
-  }
-
-  /** All positions of one log have the same key. */
-  private static ExternalDependency getKey(ExternalDependency dependency) {
-    return dependency instanceof PositionDependency position
-        ? new PositionDependency(position.streamId(), position.history(), 0)
-        : dependency;
   }
 }

@@ -45,20 +45,8 @@ public final class DependencyAccumulator {
     return items.contains(dependency);
   }
 
-  /** Returns whether it has removed exactly {@code dependency}. A higher position stays. */
-  boolean removeDependency(ExternalDependency dependency) {
-    boolean isRemoved =
-        dependency instanceof PositionDependency position
-            ? positionsByLog.remove(getLogId(position), position)
-            : items.remove(dependency);
-    if (isRemoved) {
-      maxEncodedBytes -= computeMaxBytes(dependency);
-    }
-    return isRemoved;
-  }
-
   /** Returns by how much adding {@code dependency} would raise {@link #getMaxEncodedBytes}. */
-  int computeGrowthBytes(ExternalDependency dependency) {
+  private int computeGrowthBytes(ExternalDependency dependency) {
     boolean isKnown =
         dependency instanceof PositionDependency position
             ? positionsByLog.containsKey(getLogId(position))
@@ -80,13 +68,9 @@ public final class DependencyAccumulator {
 
   /** Returns the positions and then the items, each in the order of a token's encoding. */
   public List<ExternalDependency> listDependencies() {
-    List<ExternalDependency> dependencies = new ArrayList<>(getDependencyCount());
+    List<ExternalDependency> dependencies = new ArrayList<>();
     copyDependencies(dependencies);
     return sortDependencies(dependencies);
-  }
-
-  int getDependencyCount() {
-    return positionsByLog.size() + items.size();
   }
 
   /** Appends the dependencies to {@code destination}, in no order. */

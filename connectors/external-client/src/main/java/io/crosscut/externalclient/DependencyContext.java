@@ -1,5 +1,6 @@
 package io.crosscut.externalclient;
 
+import io.crosscut.externalclient.DependencyLog.Entry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +61,7 @@ public final class DependencyContext {
   private static final ThreadLocal<@Nullable DependencyContext> THREAD_CONTEXT =
       new ThreadLocal<>();
 
-  private final DependencyAccumulator dependencies = new DependencyAccumulator();
+  private final UncarriedDependencies dependencies = new UncarriedDependencies();
 
   /** Separate, so that many items evict no position. */
   private final CarriedDependencies carriedPositions =
@@ -82,10 +81,9 @@ public final class DependencyContext {
   private final Map<Long, DestinationState> statesByDestinationId =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  /** Grows with each change that can affect the token of a write. */
+  /** Grows with each change that can affect a token, and numbers the dependencies. */
   private long version = 1;
 
-  private long carriedSequence;
   private final LongSupplier monotonicClock;
 
   private final Map<Long, ItemLog> itemLogsByStreamId = new HashMap<>();
@@ -99,7 +97,6 @@ public final class DependencyContext {
   private final IdentityHashMap<Object, Long> provisionalOmissions = new IdentityHashMap<>();
 
   private long provisionalOmissionCount;
-  private @Nullable DependencyToken cachedToken;
 
   /** No dependency was observed earlier; 0 before the first one. */
   private long observedSinceMs;
@@ -114,11 +111,8 @@ public final class DependencyContext {
 
   /** What one destination has stored. The context's lock guards it. */
   private static final class DestinationState {
-    /** The sequence number through which it has the carried dependencies. */
-    long storedSequence;
-
-    /** The context's version at the start of its newest acknowledged write. */
-    long acknowledgedVersion;
+    /** It has the carried dependencies through this version. Any thread may read it. */
+    volatile long storedVersion;
 
     /** That of its last write, until an acknowledgement. */
     @Nullable WriteToken lastToken;
@@ -134,25 +128,23 @@ public final class DependencyContext {
   public final class PendingWrite {
     private final @Nullable WriteDestination destination;
     private final WriteToken token;
-    private final long carriedSequenceAtStart = carriedSequence;
+    private final DestinationState state;
     private final long omissionCountAtStart = omissionCount;
     private final long provisionalCountAtStart = provisionalOmissionCount;
     private final long importCountAtStart = importCount;
-    private final long startedAtMs = System.currentTimeMillis();
+    private final long startedAtMs;
 
-    private PendingWrite(@Nullable WriteDestination destination) {
+    private PendingWrite(@Nullable WriteDestination destination, long startedAtMs, long nowNanos) {
       this.destination = destination;
-      expireCarried();
-      if (destination == null) {
-        token = createWriteToken(CarriedDependencies::visitAll);
-        return;
-      }
-      DestinationState state = getDestinationState(destination);
+      this.startedAtMs = startedAtMs;
+      expireCarried(nowNanos);
+      state = destination == null ? new DestinationState() : getDestinationState(destination);
       if (state.lastToken == null || state.lastToken.getContextVersion() != version) {
+        List<@Nullable Entry[]> unstored = new ArrayList<>(carriedSets.size());
+        carriedSets.forEach(carried -> unstored.add(carried.copyEntriesAfter(state.storedVersion)));
         state.lastToken =
-            createWriteToken(
-                (carried, visitor) ->
-                    carried.visitUnstored(destination.id(), state.storedSequence, visitor));
+            new WriteToken(
+                version, dependencies.copyEntries(), unstored, destination, isComplete());
       }
       token = state.lastToken;
     }
@@ -173,12 +165,14 @@ public final class DependencyContext {
      * #startWrite} stay.
      */
     public void recordAcknowledgement(PositionDependency position) {
+      // One reply of a broker acknowledges thousands of writes, and the newest replaces the most.
+      List<ExternalDependency> ownDependencies =
+          destination == null || token.getContextVersion() <= state.storedVersion
+              ? List.of()
+              : getToken().dependencies().stream().filter(destination.ownDependencies()).toList();
       synchronized (DependencyContext.this) {
-        if (destination == null) {
-          token.getUncarriedDependencies().forEach(dependencies::removeDependency);
-          carriedSets.forEach(carried -> carried.expireThroughSequence(carriedSequenceAtStart));
-        } else {
-          replaceDependencies(destination);
+        if (token.getContextVersion() > state.storedVersion) {
+          replaceDependencies(ownDependencies);
         }
         carriedOmissionCount = Math.max(carriedOmissionCount, omissionCountAtStart);
         if (!provisionalOmissions.isEmpty()) {
@@ -186,32 +180,28 @@ public final class DependencyContext {
         }
         carriedImportCount = Math.max(carriedImportCount, importCountAtStart);
         observedSinceMs = Math.max(observedSinceMs, startedAtMs);
-        recordChange();
+        version++;
         addDependency(position);
       }
     }
 
-    private void replaceDependencies(WriteDestination destination) {
-      DestinationState state = getDestinationState(destination);
-      // One reply of a broker acknowledges thousands of writes, and the newest replaces the most.
-      if (token.getContextVersion() <= state.acknowledgedVersion) {
-        return;
-      }
-      state.acknowledgedVersion = token.getContextVersion();
-      state.storedSequence = carriedSequenceAtStart;
+    private void replaceDependencies(List<ExternalDependency> ownDependencies) {
+      long startVersion = token.getContextVersion();
+      state.storedVersion = startVersion;
       state.lastToken = null;
-      // A dependency that another write has replaced is already carried, or need not be.
-      List<ExternalDependency> replaced = new ArrayList<>();
-      for (ExternalDependency dependency : token.getUncarriedDependencies()) {
-        if (dependencies.removeDependency(dependency)) {
-          replaced.add(dependency);
-        }
+      List<ExternalDependency> replaced = dependencies.removeThroughSequence(startVersion);
+      if (destination == null) {
+        carriedSets.forEach(carried -> carried.expireThroughSequence(startVersion));
+        return;
       }
       addCarried(replaced, destination, carriedItems);
       // These matter only if the destination is backed up, and then the position covers them.
-      for (ExternalDependency dependency : token.getDependencies()) {
-        if (destination.ownDependencies().test(dependency)) {
-          carriedSets.forEach(carried -> carried.expireDependency(dependency));
+      for (ExternalDependency dependency : ownDependencies) {
+        if (dependency instanceof PositionDependency) {
+          carriedPositions.expireDependency(dependency);
+        } else {
+          carriedItems.expireDependency(dependency);
+          inheritedItems.expireDependency(dependency);
         }
       }
     }
@@ -244,11 +234,9 @@ public final class DependencyContext {
     if (observedSinceMs == 0) {
       observedSinceMs = System.currentTimeMillis();
     }
-    if (dependencies.getMaxEncodedBytes() + dependencies.computeGrowthBytes(dependency)
-        > MAX_DEPENDENCY_BYTES) {
+    if (!dependencies.impliesDependency(dependency)
+        && !dependencies.addDependency(dependency, ++version)) {
       recordOmission();
-    } else if (dependencies.addDependency(dependency)) {
-      recordChange();
     }
   }
 
@@ -261,20 +249,20 @@ public final class DependencyContext {
   /** Records a reply whose dependency is unknown. The next write then counts as untracked. */
   public synchronized void recordOmission() {
     omissionCount++;
-    recordChange();
+    version++;
   }
 
   /** Acts like {@link #recordOmission}, for a {@code read} whose dependency is known at its end. */
   public synchronized void recordProvisionalOmission(Object read) {
     if (provisionalOmissions.put(read, ++provisionalOmissionCount) == null) {
-      recordChange();
+      version++;
     }
   }
 
   /** Call it after adding the dependency of {@code read}. */
   public synchronized void withdrawOmission(Object read) {
     if (provisionalOmissions.remove(read) != null) {
-      recordChange();
+      version++;
     }
   }
 
@@ -327,12 +315,11 @@ public final class DependencyContext {
 
   private void addCarried(
       List<ExternalDependency> stored, WriteDestination destination, CarriedDependencies items) {
-    version++;
     long nowNanos = monotonicClock.getAsLong();
     for (ExternalDependency dependency : stored) {
       if (!destination.ownDependencies().test(dependency)) {
         (dependency instanceof PositionDependency ? carriedPositions : items)
-            .addDependency(dependency, ++carriedSequence, destination.id(), nowNanos);
+            .addDependency(dependency, ++version, destination.id(), nowNanos);
       }
     }
   }
@@ -358,7 +345,7 @@ public final class DependencyContext {
     synchronized (this) {
       startMs = importCount == carriedImportCount ? observedSinceMs : 0;
       // A wait refuses a position that is not backed up, so it needs no carried dependency.
-      token = getUncarriedToken();
+      token = copyUncarried().getToken();
       itemLogs = Map.copyOf(itemLogsByStreamId);
     }
     Set<ExternalDependency> named = new HashSet<>(token.dependencies());
@@ -392,11 +379,15 @@ public final class DependencyContext {
   }
 
   /** Returns the token for another context. */
-  public synchronized DependencyToken getToken() {
+  public DependencyToken getToken() {
     List<ExternalDependency> exported = new ArrayList<>();
-    expireCarried();
-    carriedSets.forEach(carried -> carried.visitExported(exported::add));
-    DependencyToken token = getUncarriedToken();
+    WriteToken uncarried;
+    synchronized (this) {
+      expireCarried(monotonicClock.getAsLong());
+      carriedSets.forEach(carried -> carried.visitExported(exported::add));
+      uncarried = copyUncarried();
+    }
+    DependencyToken token = uncarried.getToken();
     return exported.isEmpty()
         ? token
         : new DependencyToken(token.dependencies(), token.isComplete(), exported);
@@ -406,42 +397,33 @@ public final class DependencyContext {
    * Returns the token for a write that is about to be sent to {@code destination}. A failed write
    * needs no further call.
    */
-  public synchronized PendingWrite startWrite(WriteDestination destination) {
-    return new PendingWrite(destination);
+  public PendingWrite startWrite(WriteDestination destination) {
+    return createPendingWrite(destination);
   }
 
   /** Acts like {@link #startWrite(WriteDestination)}, for a log that is certain to be backed up. */
-  public synchronized PendingWrite startWrite() {
-    return new PendingWrite(null);
+  public PendingWrite startWrite() {
+    return createPendingWrite(null);
   }
 
-  private DependencyToken getUncarriedToken() {
-    if (cachedToken == null) {
-      cachedToken = new DependencyToken(dependencies.listDependencies(), isComplete());
+  private PendingWrite createPendingWrite(@Nullable WriteDestination destination) {
+    long nowMs = System.currentTimeMillis();
+    long nowNanos = monotonicClock.getAsLong();
+    synchronized (this) {
+      return new PendingWrite(destination, nowMs, nowNanos);
     }
-    return cachedToken;
   }
 
-  private WriteToken createWriteToken(
-      BiConsumer<CarriedDependencies, Consumer<ExternalDependency>> carriedSelector) {
-    List<ExternalDependency> selected = new ArrayList<>();
-    dependencies.copyDependencies(selected);
-    int uncarriedCount = selected.size();
-    carriedSets.forEach(carried -> carriedSelector.accept(carried, selected::add));
-    return new WriteToken(version, selected, uncarriedCount, isComplete());
+  private WriteToken copyUncarried() {
+    return new WriteToken(version, dependencies.copyEntries(), List.of(), null, isComplete());
   }
 
   private boolean isComplete() {
     return omissionCount == carriedOmissionCount && provisionalOmissions.isEmpty();
   }
 
-  private void recordChange() {
-    cachedToken = null;
-    version++;
-  }
-
-  private void expireCarried() {
-    long expiryNanos = monotonicClock.getAsLong() - CARRIED_RETENTION.toNanos();
+  private void expireCarried(long nowNanos) {
+    long expiryNanos = nowNanos - CARRIED_RETENTION.toNanos();
     for (CarriedDependencies carried : carriedSets) {
       if (carried.expireCarriedBefore(expiryNanos)) {
         version++;

@@ -1,5 +1,7 @@
 package io.crosscut.externalclient;
 
+import io.crosscut.externalclient.DependencyLog.Entry;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,23 +11,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteToken {
   private final long contextVersion;
-  private final List<ExternalDependency> dependencies;
-  private final int uncarriedCount;
+  private final @Nullable Entry[] uncarried;
+  private final List<@Nullable Entry[]> carried;
+  private final @Nullable WriteDestination destination;
   private final boolean isComplete;
 
   // Two threads can both compute these, with equal results.
   private volatile @Nullable DependencyToken token;
   private volatile byte @Nullable [] encodedToken;
 
-  /** Takes over {@code dependencies}, which starts with {@code uncarriedCount} uncarried ones. */
+  /** The token omits those of {@code carried} that {@code destination} has stored itself. */
   WriteToken(
       long contextVersion,
-      List<ExternalDependency> dependencies,
-      int uncarriedCount,
+      @Nullable Entry[] uncarried,
+      List<@Nullable Entry[]> carried,
+      @Nullable WriteDestination destination,
       boolean isComplete) {
     this.contextVersion = contextVersion;
-    this.dependencies = dependencies;
-    this.uncarriedCount = uncarriedCount;
+    this.uncarried = uncarried;
+    this.carried = carried;
+    this.destination = destination;
     this.isComplete = isComplete;
   }
 
@@ -33,19 +38,10 @@ final class WriteToken {
     return contextVersion;
   }
 
-  /** Returns the dependencies in no order, and with those that another one implies. */
-  List<ExternalDependency> getDependencies() {
-    return dependencies;
-  }
-
-  List<ExternalDependency> getUncarriedDependencies() {
-    return dependencies.subList(0, uncarriedCount);
-  }
-
   DependencyToken getToken() {
     DependencyToken result = token;
     if (result == null) {
-      result = new DependencyToken(dependencies, isComplete);
+      result = new DependencyToken(listDependencies(), isComplete);
       token = result;
     }
     return result;
@@ -58,5 +54,22 @@ final class WriteToken {
       encodedToken = result;
     }
     return result;
+  }
+
+  private List<ExternalDependency> listDependencies() {
+    List<ExternalDependency> dependencies = new ArrayList<>(uncarried.length);
+    for (Entry entry : uncarried) {
+      if (entry != null) {
+        dependencies.add(entry.dependency);
+      }
+    }
+    for (@Nullable Entry[] entries : carried) {
+      for (Entry entry : entries) {
+        if (entry != null && (destination == null || entry.destinationId != destination.id())) {
+          dependencies.add(entry.dependency);
+        }
+      }
+    }
+    return dependencies;
   }
 }
