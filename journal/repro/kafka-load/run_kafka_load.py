@@ -7,6 +7,7 @@ Upper-case variables, such as RATE=300000, replace the options that a scenario p
 import functools
 import os
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -209,7 +210,28 @@ def measure_limits(environment: Environment) -> None:
     deployment.verify_restore()
 
 
+def measure_outage(environment: Environment) -> None:
+    """Pauses the link under the markers of `measure_limits`, and then restarts the agent."""
+    deployment = KafkaDeployment(environment, 64, 64)
+    deployment.run_load("produce", rate=20_000, seconds=8, context_records=75)
+    deployment.run_load("commit", groups=get_option("GROUPS_COUNT", 2000))
+    deployment.start_backup(link_mbit_s=1000)
+    deployment.wait_for_new_cut()
+    environment.processes["link"].child.send_signal(signal.SIGSTOP)
+    deployment.log_progress_for(get_option("SECONDS_COUNT", 120))
+    log_message(f"RESULT live heaps after the outage: {deployment.measure_live_heaps()}")
+    environment.processes["link"].child.send_signal(signal.SIGCONT)
+    for step in ("outage", "restart"):
+        start_time = time.monotonic()
+        deployment.wait_for_new_cut(120)
+        log_message(f"RESULT a new cut is saved {time.monotonic() - start_time:.0f} s after the {step}")
+        deployment.stop_nodes("agent")
+        deployment.start_exited_nodes("agent")
+    deployment.verify_restore()
+
+
 SCENARIOS: dict[str, Callable[[Environment], None]] = {
     "backlog": measure_backlog, "idle": measure_idle, "peak": measure_peak, "rounds": measure_rounds, "limits": measure_limits,
+    "outage": measure_outage,
 }
 run_scenario(lambda environment, _: SCENARIOS[os.environ["SCENARIO"]](environment))
