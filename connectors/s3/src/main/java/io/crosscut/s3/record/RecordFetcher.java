@@ -88,10 +88,12 @@ final class RecordFetcher implements BlobSpool {
   }
 
   /** Uses {@code blobId} only if {@link #isBlob}. */
-  synchronized void startFetch(ObjectVersion version, UUID blobId) {
+  void startFetch(ObjectVersion version, UUID blobId) {
     Fetch fetch = new Fetch(version, blobId, new CompletableFuture<>());
     pendingFetches.add(fetch);
-    (isBlob(version) ? unstartedBlobs : unstartedValues).add(fetch);
+    synchronized (this) {
+      (isBlob(version) ? unstartedBlobs : unstartedValues).add(fetch);
+    }
     startDownloads();
   }
 
@@ -130,8 +132,10 @@ final class RecordFetcher implements BlobSpool {
   }
 
   @Override
-  public synchronized void releaseBlob(UUID blobId) {
-    spool.removeBlob(blobId);
+  public void releaseBlob(UUID blobId) {
+    synchronized (this) {
+      spool.removeBlob(blobId);
+    }
     startDownloads();
   }
 
@@ -148,63 +152,75 @@ final class RecordFetcher implements BlobSpool {
     return spool.findBlob(blobId);
   }
 
-  private synchronized void releaseValue(ObjectVersion version) {
-    valueBytes -= version.size();
+  private void releaseValue(ObjectVersion version) {
+    synchronized (this) {
+      valueBytes -= version.size();
+    }
     startDownloads();
   }
 
+  /** Starts the threads outside the monitor, which the event loop and the source thread need. */
   private void startDownloads() {
-    while (!isClosed
-        && !unstartedValues.isEmpty()
-        && valueDownloads.size() < MAX_VALUE_DOWNLOAD_COUNT
-        && valueBytes < MAX_VALUE_BYTES) {
-      startValue(unstartedValues.removeFirst());
+    for (Runnable start = reserveValue(); start != null; start = reserveValue()) {
+      start.run();
     }
-    while (!isClosed
-        && !unstartedBlobs.isEmpty()
-        && blobDownloads.size() < MAX_BLOB_DOWNLOAD_COUNT) {
-      Fetch fetch = unstartedBlobs.getFirst();
-      SpooledBlob blob =
-          isSpoolOpen
-              ? spool.tryAddBlob(bucket, fetch.version, fetch.blobId)
-              : new SpooledBlob(bucket, fetch.version, null);
-      if (blob == null) {
-        return;
-      }
-      unstartedBlobs.removeFirst();
-      // Hashing and writing would occupy the carrier threads, which the closures' requests need.
-      startDownload(
-          Thread.ofPlatform().daemon(), blobDownloads, fetch, () -> encodeBlob(fetch, blob));
+    for (Runnable start = reserveBlob(); start != null; start = reserveBlob()) {
+      start.run();
     }
   }
 
-  private void startValue(Fetch fetch) {
+  /** Returns what starts the next inline record, or null if that must wait. */
+  private synchronized @Nullable Runnable reserveValue() {
+    if (isClosed
+        || unstartedValues.isEmpty()
+        || valueDownloads.size() >= MAX_VALUE_DOWNLOAD_COUNT
+        || valueBytes >= MAX_VALUE_BYTES) {
+      return null;
+    }
+    Fetch fetch = unstartedValues.removeFirst();
     ObjectVersion version = fetch.version;
     valueBytes += version.size();
     if (version.isDeleteMarker()) {
-      ByteWriter record = new ByteWriter();
-      new MutationWriter(record).delete(UTF_8.encode(version.key()));
-      fetch.record.complete(record);
-      return;
+      return () -> fetch.record.complete(encodeDelete(version));
     }
     Optional<byte[]> value = values.takeValue(version);
-    if (value.isPresent()) {
-      fetch.record.complete(encodePut(version, value.get()));
-    } else {
-      startDownload(
-          Thread.ofVirtual(),
-          valueDownloads,
-          fetch,
-          () -> encodePut(version, bucket.readValue(version)));
-    }
+    return value.isPresent()
+        ? () -> fetch.record.complete(encodePut(version, value.get()))
+        : createDownload(
+            Thread.ofVirtual(),
+            valueDownloads,
+            fetch,
+            () -> encodePut(version, bucket.readValue(version)));
   }
 
-  private void startDownload(
+  /** Acts like {@link #reserveValue} for the next blob. */
+  private synchronized @Nullable Runnable reserveBlob() {
+    if (isClosed || unstartedBlobs.isEmpty() || blobDownloads.size() >= MAX_BLOB_DOWNLOAD_COUNT) {
+      return null;
+    }
+    Fetch fetch = unstartedBlobs.getFirst();
+    SpooledBlob blob =
+        isSpoolOpen
+            ? spool.tryAddBlob(bucket, fetch.version, fetch.blobId)
+            : new SpooledBlob(bucket, fetch.version, null);
+    if (blob == null) {
+      return null;
+    }
+    unstartedBlobs.removeFirst();
+    // Hashing and writing would occupy the carrier threads, which the closures' requests need.
+    return createDownload(
+        Thread.ofPlatform().daemon(), blobDownloads, fetch, () -> encodeBlob(fetch, blob));
+  }
+
+  private Runnable createDownload(
       Thread.Builder builder,
       Set<Thread> downloads,
       Fetch fetch,
       Retries.Attempt<ByteWriter> download) {
-    downloads.add(builder.name("s3-fetch").start(() -> runDownload(downloads, fetch, download)));
+    Thread thread =
+        builder.name("s3-fetch").unstarted(() -> runDownload(downloads, fetch, download));
+    downloads.add(thread);
+    return thread::start;
   }
 
   private void runDownload(
@@ -224,8 +240,10 @@ final class RecordFetcher implements BlobSpool {
     }
   }
 
-  private synchronized void finishDownload(Set<Thread> downloads) {
-    downloads.remove(Thread.currentThread());
+  private void finishDownload(Set<Thread> downloads) {
+    synchronized (this) {
+      downloads.remove(Thread.currentThread());
+    }
     startDownloads();
   }
 
@@ -233,6 +251,12 @@ final class RecordFetcher implements BlobSpool {
     ByteWriter record = new ByteWriter();
     new MutationWriter(record)
         .putBlob(UTF_8.encode(fetch.version.key()), blob.downloadContent(fetch.blobId));
+    return record;
+  }
+
+  private static ByteWriter encodeDelete(ObjectVersion version) {
+    ByteWriter record = new ByteWriter();
+    new MutationWriter(record).delete(UTF_8.encode(version.key()));
     return record;
   }
 
