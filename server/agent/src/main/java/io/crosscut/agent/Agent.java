@@ -106,6 +106,11 @@ public final class Agent {
     return ownership != null;
   }
 
+  /** Returns whether this process is a spare or a candidate. Call it on the event loop. */
+  public boolean canTakeOver() {
+    return !isActive() || (lastReport != null && lastReport.state() == AgentState.CANDIDATE);
+  }
+
   /** Returns whether this process is active, or is opening the data directory. */
   public boolean mayHoldLock() {
     return mayHoldLock;

@@ -10,6 +10,7 @@ import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.externalclient.ExternalDependency;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,10 @@ final class FakeServer implements Source, CutClosure, ServerInspection {
   Action snapshotAction = () -> {};
   int snapshotCount;
   boolean isReachable = true;
+  boolean isClosed;
+
+  /** The epochs of the start and the end of each dependency cursor. */
+  final List<Long> scannedEpochs = new ArrayList<>();
 
   FakeServer(FakeSource source) {
     this.source = source;
@@ -74,6 +79,7 @@ final class FakeServer implements Source, CutClosure, ServerInspection {
 
   @Override
   public DependencyCursor openDependencyCursor(Marker start, Marker end) {
+    scannedEpochs.addAll(List.of(start.epoch(), end.epoch()));
     return (_, _) -> true;
   }
 
@@ -104,7 +110,9 @@ final class FakeServer implements Source, CutClosure, ServerInspection {
   public void retainFrom(Marker marker) {}
 
   @Override
-  public void close() {}
+  public void close() {
+    isClosed = true;
+  }
 
   private void requireReachable() throws IOException {
     if (!isReachable) {
