@@ -10,6 +10,7 @@ import io.crosscut.agent.shipping.ReplicaGroups;
 import io.crosscut.agent.source.SourceAccess;
 import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.agent.source.SourceContext;
+import io.crosscut.agent.spare.SourceWarmUp;
 import io.crosscut.connector.source.ServiceHeartbeat;
 import io.crosscut.connector.source.Source;
 import io.crosscut.platform.Platform;
@@ -106,11 +107,6 @@ public final class Agent {
     return ownership != null;
   }
 
-  /** Returns whether this process is a spare or a candidate. Call it on the event loop. */
-  public boolean canTakeOver() {
-    return !isActive() || (lastReport != null && lastReport.state() == AgentState.CANDIDATE);
-  }
-
   /** Returns whether this process is active, or is opening the data directory. */
   public boolean mayHoldLock() {
     return mayHoldLock;
@@ -166,6 +162,7 @@ public final class Agent {
             if (firstAttempt) {
               LOGGER.info(
                   "another process is running {}; this one waits as its spare", self.name());
+              new SourceWarmUp(platform.loop(), access, source, () -> !mayHoldLock).startWarmUp();
             }
             platform.loop().schedule(POLL_INTERVAL_NANOS, () -> awaitOwnership(false));
           }

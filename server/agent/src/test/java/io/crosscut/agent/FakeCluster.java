@@ -144,6 +144,30 @@ public final class FakeCluster {
     runFor(Duration.ofSeconds(1));
   }
 
+  /** Starts a second process on the agent's directory. */
+  Agent startSpare(Source spareSource) {
+    List<Agent> spares = new ArrayList<>();
+    var _ =
+        simulation
+            .getHost(AGENT.source())
+            .startProcess(
+                AGENT.name() + "-spare",
+                platform ->
+                    spares.add(
+                        Agent.start(
+                            platform,
+                            config,
+                            AGENT.name(),
+                            new HostIdentity("host", List.of()),
+                            spareSource)));
+    runFor(Duration.ofMillis(500));
+    return spares.getFirst();
+  }
+
+  void killAgent() {
+    agentProcess.kill();
+  }
+
   Disk openAgentDisk() {
     return simulation.getHost(AGENT.source()).getDisk().openDirectly();
   }

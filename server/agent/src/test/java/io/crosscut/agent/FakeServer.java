@@ -10,7 +10,6 @@ import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.externalclient.ExternalDependency;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +26,9 @@ final class FakeServer implements Source, CutClosure, ServerInspection {
   List<Finding> findings = List.of();
   Action snapshotAction = () -> {};
   int snapshotCount;
+  int tailReadCount;
+  int releaseCount;
   boolean isReachable = true;
-  boolean isClosed;
-
-  /** The epochs of the start and the end of each dependency cursor. */
-  final List<Long> scannedEpochs = new ArrayList<>();
 
   FakeServer(FakeSource source) {
     this.source = source;
@@ -48,7 +45,13 @@ final class FakeServer implements Source, CutClosure, ServerInspection {
   @Override
   public Marker readTail() throws IOException {
     requireReachable();
+    tailReadCount++;
     return source.readTail();
+  }
+
+  @Override
+  public void releaseWriterState() {
+    releaseCount++;
   }
 
   @Override
@@ -79,7 +82,6 @@ final class FakeServer implements Source, CutClosure, ServerInspection {
 
   @Override
   public DependencyCursor openDependencyCursor(Marker start, Marker end) {
-    scannedEpochs.addAll(List.of(start.epoch(), end.epoch()));
     return (_, _) -> true;
   }
 
@@ -110,9 +112,7 @@ final class FakeServer implements Source, CutClosure, ServerInspection {
   public void retainFrom(Marker marker) {}
 
   @Override
-  public void close() {
-    isClosed = true;
-  }
+  public void close() {}
 
   private void requireReachable() throws IOException {
     if (!isReachable) {

@@ -3,7 +3,6 @@ package io.crosscut.cli;
 import io.crosscut.agent.Agent;
 import io.crosscut.agent.election.HostIdentity;
 import io.crosscut.agent.spare.AgentWatchdog;
-import io.crosscut.agent.spare.SourceWarmUp;
 import io.crosscut.agent.spare.SpareWarmUp;
 import io.crosscut.connector.Connectors;
 import io.crosscut.connector.config.SourceConfig;
@@ -14,7 +13,6 @@ import io.crosscut.monitor.NodeMonitor;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.UsageException;
-import io.crosscut.platform.Worker;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigWatcher;
 import java.io.IOException;
@@ -32,11 +30,8 @@ final class AgentCommand extends NodeCommand {
     NodeMonitor monitor = new NodeMonitor(config, name);
     SourceConfig table = config.getSource(config.getAgent(name).source());
     AtomicReference<ClusterConfig> newestConfig = new AtomicReference<>(config);
-    Worker.Task<Source> sourceFactory =
-        () ->
-            Connectors.getByConfig(table)
-                .createSource(newestConfig::get, table.name(), clock, disk);
-    Source source = sourceFactory.run();
+    Source source =
+        Connectors.getByConfig(table).createSource(newestConfig::get, table.name(), clock, disk);
     if (source instanceof ScratchStorage storage) {
       storage.setScratchFile(disk, config.getAgent(name).dataDirectory().resolve("scratch"));
     }
@@ -57,10 +52,6 @@ final class AgentCommand extends NodeCommand {
           SpareWarmUp.scheduleWarmUp(
               platform.loop(),
               () -> !agent.isActive() || config.listAgentsOf(table.name()).size() > 1);
-          if (source instanceof CutClosure) {
-            SourceWarmUp.scheduleWarmUp(
-                platform, config.getAgent(name).dataDirectory(), sourceFactory, agent::canTakeOver);
-          }
           monitor.observeAgent(platform.loop(), agent::createReport);
           new ConfigWatcher(
               configOption.file,
