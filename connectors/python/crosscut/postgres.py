@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable, Generator, Iterable, Iterator
 from contextlib import AbstractContextManager, closing, contextmanager
 from functools import partial
+from itertools import takewhile
 from typing import Any, NoReturn, Self, TypeVar, cast
 
 import psycopg
@@ -14,6 +15,16 @@ from psycopg.rows import Row
 
 from crosscut.carried import WriteDestination
 from crosscut.context import PendingWrite, get_current_context
+from crosscut.open_transaction import OpenTransaction
+from crosscut.sql_statements import (
+    CONTROL_KINDS,
+    END_KINDS,
+    SAVEPOINT_KINDS,
+    SNAPSHOT_KINDS,
+    Kind,
+    Statement,
+    split_statements,
+)
 from crosscut.tokens import Position, compute_stream_id
 
 _IS_ASYNCHRONOUS = """CASE pg_catalog.current_setting('synchronous_commit') WHEN 'off' THEN true
@@ -30,9 +41,11 @@ _POSITION_QUERY = f"""SELECT CASE WHEN is_replica THEN ''
   CASE WHEN is_replica THEN (pg_catalog.pg_control_recovery()).min_recovery_end_timeline ELSE 0 END
   FROM pg_catalog.pg_is_in_recovery() is_replica, pg_catalog.pg_last_wal_replay_lsn() replay,
     pg_catalog.pg_last_wal_receive_lsn() receive"""
-_FAILING_QUERY = "SELECT 'crosscut: this transaction stays aborted after its error'::int"
+# Unlike a SELECT, it takes no snapshot.
+_FAILING_QUERY = 'SHOW "crosscut: this transaction stays aborted after its error"'
 _CURRENT_ID = "pg_catalog.pg_current_xact_id_if_assigned()::pg_catalog.xid"
 _NO_ID = "'0'::pg_catalog.xid"
+_CURRENT_OR_NO_ID = f"COALESCE({_CURRENT_ID}, {_NO_ID})"
 _PAGE_HEADER_BYTES = 24
 _SEGMENT_HEADER_BYTES = 40
 _REPLICA_BIT = 1 << 30
@@ -41,19 +54,8 @@ _ASYNCHRONOUS_BIT = 1 << 32
 
 _Result = TypeVar("_Result")
 
-_KEYWORD = re.compile(r"(?:\s|\(|--[^\n]*+|/\*(?:(?!/\*|\*/).)*+\*/)*+([a-z]+)", re.I | re.S)
-_DATA_KEYWORDS = {"select", "insert", "update", "delete", "merge", "with", "values", "copy"}
-# These reveal no data. A query after one could take the transaction's snapshot too early.
-_SETUP_KEYWORDS = {"begin", "start", "set", "reset", "show", "lock", "listen", "unlisten"}
-_ROLLBACK_KEYWORDS = {"rollback", "abort"}
-_SAVEPOINT_KEYWORDS = {"savepoint", "release", "rollback to"}
-# These take no snapshot, so they reveal data only after a query of their transaction. FETCH
-# takes none either, but a cursor WITH HOLD has rows of an earlier transaction.
-_SNAPSHOTLESS_KEYWORDS = {"set constraints", "notify", "checkpoint"}
-# "" stands for several statements, and for one that is not recognized.
-_COMMITTING_KEYWORDS = {"commit", "end", "prepare", ""}
-_CONTROL_KEYWORDS = {"begin", "start", "commit", "end", "prepare", "call", "do"}
-_CONTROL_KEYWORDS |= _ROLLBACK_KEYWORDS | _SAVEPOINT_KEYWORDS
+# The server refuses these after the transaction's first query, even if they change nothing.
+_UNREPEATABLE_SETUP = re.compile("deferrable|snapshot", re.IGNORECASE)
 
 
 class TrackedConnection(psycopg.Connection[Row]):
@@ -66,9 +68,7 @@ class TrackedConnection(psycopg.Connection[Row]):
         identity = self._execute_sql(_IDENTITY_QUERY)
         self._stream_id = compute_stream_id("postgres", identity[0])
         self._page_bytes, self._segment_bytes = int(identity[1]), int(identity[2])
-        self._savepoint_names: list[str] = []
-        self._are_savepoints_known = True
-        self._has_snapshot = False
+        self._open_transaction = OpenTransaction()
         # Keeps the statements of other threads out of the wrapper's sequences of round trips.
         self._tracking_lock = threading.Lock()
         self._destination = self._create_destination()
@@ -119,15 +119,17 @@ class TrackedConnection(psycopg.Connection[Row]):
             block = super().transaction(savepoint_name, force_rollback)
             if self.pgconn.transaction_status != TransactionStatus.IDLE:
                 with block as transaction:
-                    self._savepoint_names.append(transaction.savepoint_name or "")
+                    name = transaction.savepoint_name or ""
+                    self._open_transaction.savepoint_names.append(name)
                     try:
                         with self._release_lock():
                             yield transaction
                     finally:
-                        self._savepoint_names.pop()
+                        self._open_transaction.release_savepoint(name)
                 return
-            self._are_savepoints_known = not savepoint_name
-            self._has_snapshot = False
+            self._open_transaction.record_end()
+            if savepoint_name:
+                self._open_transaction.savepoint_names.append(savepoint_name)
             with self._track_commit() as store_token, block as transaction:
                 with self._release_lock():
                     yield transaction
@@ -162,29 +164,39 @@ class TrackedConnection(psycopg.Connection[Row]):
 
     @contextmanager
     def _track_statement(self, query: Any) -> Iterator[None]:
-        keyword = _read_keyword(query, self)
+        statements = _split_query(query, self)
         with self._tracking_lock:
             if self.pgconn.transaction_status == TransactionStatus.IDLE:
-                self._are_savepoints_known = True
-                self._has_snapshot = False
-            if keyword in ("savepoint", "release", ""):
-                self._are_savepoints_known = False
-            with self._run_statement(keyword):
-                yield
-            if keyword in _ROLLBACK_KEYWORDS or keyword in ("commit", "end"):
-                self._has_snapshot = False
+                self._open_transaction.record_end()
+            with self._run_statements(statements):
+                try:
+                    yield
+                except BaseException:
+                    self._open_transaction.record_failure(statements)
+                    raise
+                self._open_transaction.record_success(statements)
 
     @contextmanager
-    def _run_statement(self, keyword: str) -> Iterator[None]:
+    def _run_statements(self, statements: list[Statement]) -> Iterator[None]:
         status = self.pgconn.transaction_status
         is_autocommitting = self.autocommit and status == TransactionStatus.IDLE
-        if (
-            keyword in _SETUP_KEYWORDS | _ROLLBACK_KEYWORDS | _SAVEPOINT_KEYWORDS
-            or (keyword in _SNAPSHOTLESS_KEYWORDS and not (self._has_snapshot or is_autocommitting))
-            or (status == TransactionStatus.INERROR and keyword)
+        kinds = {statement.kind for statement in statements}
+        # A statement outside a transaction block commits by itself.
+        can_commit = (
+            Kind.COMMIT in kinds
+            or (is_autocommitting and Kind.SNAPSHOTLESS in kinds and Kind.BEGIN not in kinds)
+            or bool(kinds & SNAPSHOT_KINDS and (is_autocommitting or Kind.ROLLBACK in kinds))
+        )
+        reveals_data = (
+            can_commit
+            or bool(kinds & SNAPSHOT_KINDS)
+            or (Kind.SNAPSHOTLESS in kinds and self._open_transaction.has_snapshot)
+        )
+        if not reveals_data or (
+            status == TransactionStatus.INERROR and not _can_leave_failure(statements)
         ):
             yield
-        elif is_autocommitting and keyword in _DATA_KEYWORDS:
+        elif is_autocommitting and _can_share_block(statements):
             with self._track_commit() as store_token:
                 self._execute_sql("BEGIN")
                 try:
@@ -195,18 +207,61 @@ class TrackedConnection(psycopg.Connection[Row]):
                     if self._is_in_transaction():
                         self._execute_sql("ROLLBACK")
         else:
-            self._has_snapshot = True
-            with self._track_commit() as store_token:
-                if is_autocommitting or keyword in _COMMITTING_KEYWORDS:
-                    store_token(f"COALESCE({_CURRENT_ID}, {_NO_ID})")
+            with self._track_commit(statements) as store_token:
+                if can_commit:
+                    self._store_token_before(statements, store_token)
                 yield
-            if keyword in ("commit", "end") and self._is_in_transaction():
-                # The position's query has taken the snapshot of the empty chained transaction.
-                self._execute_sql("ROLLBACK AND CHAIN")
+
+    def _store_token_before(
+        self, statements: list[Statement], store_token: Callable[[str], None]
+    ) -> None:
+        """Store the token for ``statements``, which can commit, without changing their effect."""
+        status, first = self.pgconn.transaction_status, statements[0]
+        if status == TransactionStatus.INERROR:
+            # The first statement discards the same work.
+            has_savepoint = first.kind == Kind.ROLLBACK_TO_SAVEPOINT
+            self._execute_sql(first.text if has_savepoint else "ROLLBACK AND CHAIN")
+            try:
+                if not has_savepoint or self._prepare_for_snapshot(statements):
+                    store_token(_CURRENT_OR_NO_ID)
+            finally:
+                self._fail_transaction()
+        elif status == TransactionStatus.IDLE or self._prepare_for_snapshot(statements):
+            store_token(_CURRENT_OR_NO_ID)
+
+    def _prepare_for_snapshot(self, statements: list[Statement]) -> bool:
+        """Run the leading LOCK and SET TRANSACTION of ``statements``, which then repeat them.
+
+        Return False if a query of the wrapper would still change their effect.
+        """
+        if self._open_transaction.has_snapshot:
+            return True
+        setup = list(
+            takewhile(lambda each: each.kind not in SNAPSHOT_KINDS | END_KINDS, statements)
+        )
+        while setup and not setup[-1].must_precede_snapshot():
+            setup.pop()
+        text = ";".join(each.text for each in setup if each.kind != Kind.SNAPSHOTLESS)
+        if any(
+            each.kind in SAVEPOINT_KINDS
+            or (each.words[0] != "lock" and _UNREPEATABLE_SETUP.search(each.text))
+            for each in setup
+        ):
+            return all(
+                each.words[0] == "lock" for each in setup if each.must_precede_snapshot()
+            ) and self._execute_sql("SHOW transaction_isolation")[0].startswith("read ")
+        if text:
+            self._execute_sql(text)
+        return True
 
     @contextmanager
-    def _track_commit(self) -> Iterator[Callable[[str], None]]:
-        """Record the position after the block, which calls the result before any commit."""
+    def _track_commit(
+        self, statements: list[Statement] | None = None
+    ) -> Iterator[Callable[[str], None]]:
+        """Record the position after the block, which calls the result before any commit.
+
+        ``statements`` are those of the block, if it can leave a transaction open.
+        """
         stored_write: PendingWrite | None = None
         history_bits = 0
 
@@ -238,11 +293,26 @@ class TrackedConnection(psycopg.Connection[Row]):
             raise
         if self._replication_skipped.is_set():
             history_bits = _ASYNCHRONOUS_BIT
-        if self.pgconn.transaction_status == TransactionStatus.INTRANS:
+        if self.pgconn.transaction_status != TransactionStatus.INTRANS:
+            self._record_position(stored_write, history_bits)
+        elif self._open_transaction.has_snapshot or not statements:
             # A failure aborts the transaction, so the application gets it instead of the result.
             get_current_context().add_dependency(self._read_position(history_bits & ~_COMMIT_BIT))
         else:
-            self._record_position(stored_write, history_bits)
+            self._record_position_before_snapshot(statements, history_bits)
+
+    def _record_position_before_snapshot(
+        self, statements: list[Statement], history_bits: int
+    ) -> None:
+        """Follow ``statements``, which have ended one transaction and started the next."""
+        last = next((each for each in reversed(statements) if each.kind != Kind.BEGIN), None)
+        if not last or last.kind not in END_KINDS:
+            get_current_context().record_omission()
+            return
+        get_current_context().add_dependency(self._read_position(history_bits))
+        # An empty transaction can be replaced by another with the same characteristics.
+        if not self._execute_sql(f"SELECT {_CURRENT_ID}")[0]:
+            self._execute_sql("ROLLBACK AND CHAIN")
 
     def _record_fetch(self) -> None:
         with self._tracking_lock:
@@ -263,19 +333,26 @@ class TrackedConnection(psycopg.Connection[Row]):
 
     def _record_position_in_failed_transaction(self) -> None:
         """Roll back what the server has already undone, read the position, and fail again."""
-        if not self._are_savepoints_known:
+        transaction = self._open_transaction
+        if not transaction.are_savepoints_known:
             get_current_context().record_omission()
             return
-        if self._savepoint_names:
-            name = sql.Identifier(self._savepoint_names[-1]).as_string(self)
+        if not transaction.savepoint_names:
+            self._execute_sql("ROLLBACK AND CHAIN")
+        elif transaction.has_snapshot:
+            name = sql.Identifier(transaction.savepoint_names[-1]).as_string(self)
             self._execute_sql(f"ROLLBACK TO {name}")
         else:
-            self._execute_sql("ROLLBACK AND CHAIN")
+            # An error before the first query reveals no row, and the application can retry.
+            return
         try:
             get_current_context().add_dependency(self._read_position(0))
         finally:
-            with self.lock:
-                self.pgconn.exec_(_FAILING_QUERY.encode())
+            self._fail_transaction()
+
+    def _fail_transaction(self) -> None:
+        with self.lock:
+            self.pgconn.exec_(_FAILING_QUERY.encode())
 
     def _read_position(self, history_bits: int) -> Position:
         row = self._execute_sql(_POSITION_QUERY)
@@ -417,30 +494,22 @@ def _track_streamed_rows(
         get_current_context().withdraw_omission(read)
 
 
-def _read_keyword(query: Any, connection: psycopg.Connection[Any]) -> str:
-    """Return a keyword for the effect of ``query``, or "" if it can control the transaction."""
+def _split_query(query: Any, connection: psycopg.Connection[Any]) -> list[Statement]:
     if isinstance(query, bytes):
         text = query.decode(connection.info.encoding)
     else:
         text = query if isinstance(query, str) else sql.as_string(query, connection)
-    # A semicolon in a string only adds parts, so every statement starts one.
-    keywords = [_read_first_keyword(part) for part in text.rstrip("; \t\r\n").split(";")]
-    if len(keywords) == 1 or _SETUP_KEYWORDS.issuperset(keywords):
-        return keywords[0]
-    has_comment = "--" in text or "/*" in text
-    if keywords[0] in _DATA_KEYWORDS and _CONTROL_KEYWORDS.isdisjoint(keywords) and not has_comment:
-        return keywords[0]
-    return ""
+    setting = connection.pgconn.parameter_status(b"standard_conforming_strings")
+    return split_statements(text, has_standard_strings=setting != b"off")
 
 
-def _read_first_keyword(text: str) -> str:
-    match = _KEYWORD.match(text)
-    if not match:
-        return ""
-    keyword = match[1].lower()
-    second = _KEYWORD.match(text, match.end())
-    if keyword == "set" and second and second[1].lower() == "constraints":
-        return "set constraints"
-    if keyword == "rollback" and re.search(r"(?i)\bto\b", text[match.end() :]):
-        return "rollback to"
-    return keyword
+def _can_leave_failure(statements: list[Statement]) -> bool:
+    """Return whether a statement after the first can succeed in a failed transaction."""
+    return len(statements) > 1 and statements[0].kind in END_KINDS | {Kind.ROLLBACK_TO_SAVEPOINT}
+
+
+def _can_share_block(statements: list[Statement]) -> bool:
+    """The server runs several statements in one block too, unless they control the transaction."""
+    if len(statements) == 1:
+        return statements[0].kind == Kind.DATA
+    return all(statement.kind not in CONTROL_KINDS for statement in statements)

@@ -139,6 +139,91 @@ class ServerTest(unittest.TestCase):
                 self.assertEqual(ledger.execute(query, [f"python {statement}"]).fetchone(), (1,))
             ledger.rollback()
 
+    def test_script_takes_its_snapshot_after_its_lock(self) -> None:
+        ledger = self.connect_ledger()
+        ledger.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+        other = self.connect_ledger(autocommit=True)
+        scripts = (
+            "SET LOCAL application_name = 'a; b' -- c; d",
+            "SAVEPOINT a; SET CONSTRAINTS ALL DEFERRED",
+            "/* a /* nested */ comment */ SHOW ALL",
+            "SELECT 1; COMMIT AND CHAIN",
+            "SELECT 1; ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ",
+        )
+        for index, script in enumerate(scripts):
+            with self.subTest(script):
+                ledger.execute(script)
+                other.execute(INSERT, [f"python script {index}"])
+                ledger.execute("LOCK TABLE payment IN ACCESS SHARE MODE")
+                query = "SELECT count(*) FROM payment WHERE id = %s"
+                self.assertEqual(ledger.execute(query, [f"python script {index}"]).fetchone(), (1,))
+                self.assertTrue(self.context.get_token().is_complete)
+            ledger.rollback()
+
+    def test_committing_script_reads_the_commit_that_its_lock_waits_for(self) -> None:
+        ledger = self.connect_ledger()
+        ledger.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+        other = self.connect_ledger()
+
+        def commit_when_awaited() -> None:
+            query = "SELECT FROM pg_locks WHERE relation = 'payment'::regclass AND NOT granted"
+            while other.execute(query).fetchone() is None:
+                time.sleep(0.01)
+            other.commit()
+
+        for key, rollback in (("python locked", ""), ("python retried", "ROLLBACK TO s;")):
+            other.execute(INSERT, [key])
+            ledger.execute("SAVEPOINT s")
+            if rollback:
+                with self.assertRaises(psycopg.errors.LockNotAvailable):
+                    ledger.execute("LOCK TABLE payment NOWAIT")
+            else:
+                self.read_cause()
+            committer = threading.Thread(target=commit_when_awaited, daemon=True)
+            committer.start()
+
+            cursor = ledger.execute(
+                f"{rollback} LOCK TABLE payment IN SHARE MODE;"
+                f" SELECT FROM payment WHERE id = '{key}'; COMMIT"
+            )
+
+            committer.join()
+            self.assertEqual([each.rowcount for each in cursor.results()][-2], 1)
+            self.assertNotIn(Item, map(type, self.context.get_token().dependencies))
+
+    def test_committing_script_can_set_the_isolation_level(self) -> None:
+        ledger = self.connect_ledger()
+        ledger.execute("SET LOCAL lock_timeout = '1min'")
+        self.read_cause()
+
+        ledger.execute(
+            "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;"
+            " INSERT INTO payment VALUES ('python serializable'); COMMIT"
+        )
+
+        self.assert_only_position()
+
+    def test_script_that_leaves_a_failed_transaction_stores_the_token(self) -> None:
+        ledger = self.connect_ledger()
+        for index, rollback in enumerate(("ROLLBACK TO s", "ROLLBACK", "COMMIT")):
+            with self.subTest(rollback):
+                ledger.execute(INSERT, [f"python failed {index}"])
+                ledger.execute("SAVEPOINT s")
+                with self.assertRaises(psycopg.errors.DivisionByZero):
+                    ledger.execute("SELECT 1 / 0")
+                self.assertTrue(self.context.get_token().is_complete)
+                self.read_cause()
+
+                ledger.execute(
+                    f"{rollback}; INSERT INTO payment VALUES ('python failed {index}.'); COMMIT"
+                )
+
+                self.assert_only_position()
+                query = "SELECT count(*) FROM payment WHERE starts_with(id, %s)"
+                row = ledger.execute(query, [f"python failed {index}"]).fetchone()
+                self.assertEqual(row, (2 if index == 0 else 1,))
+            ledger.rollback()
+
     def test_fetch_of_a_named_cursor_adds_a_position(self) -> None:
         ledger = self.connect_ledger()
         other = self.connect_ledger(autocommit=True)

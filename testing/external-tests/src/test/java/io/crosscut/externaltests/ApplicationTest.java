@@ -164,14 +164,15 @@ class ApplicationTest {
             .stream()
             .map(S3Object::key)
             .toList();
-    assertThat(causes).hasSize(15);
+    assertThat(causes).hasSize(20);
     assertThat(content.objects().keySet())
         .containsAll(causes)
         .contains("example", "python/put", "python/multipart", "python/a + b")
         .doesNotContain("unread", "python/deleted");
     assertThat(content.rows()).contains("example", "python block", "python copy");
     assertThat(content.messages()).endsWith("python message", "python transaction", "example");
-    assertUntrackedCountsRise(countsBefore, causes.size(), 0, 0);
+    // Three scripts commit a transaction that had no id when their token was stored.
+    assertUntrackedCountsRise(countsBefore, causes.size(), 3, 0);
   }
 
   @Test
