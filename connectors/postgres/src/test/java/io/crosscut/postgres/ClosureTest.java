@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
@@ -16,6 +17,9 @@ import io.crosscut.servers.postgres.PostgresCluster;
 import io.crosscut.servers.postgres.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -126,6 +130,25 @@ class ClosureTest {
     assertThat(backup.readDependencies(start, backup.lastMarker).untrackedCount).isOne();
     backup.replaceAgent();
     assertThat(backup.readDependencies(start, backup.lastMarker).untrackedCount).isOne();
+  }
+
+  @Test
+  void newAgentKnowsTheTokenOfACommitThatFollowsItsFirstMarker() throws Exception {
+    // The message makes the search for the token start within a record.
+    server.executeSql(
+        "SELECT pg_switch_wal()",
+        "SELECT pg_logical_emit_message(true, 'other', repeat('x', 5000000))");
+    try (Connection connection = server.createDataSource(PostgresServer.SUPERUSER).getConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "BEGIN; %s; SELECT pg_logical_emit_message(false, 'crosscut', xidsend(pg_current_xact_id()::xid) || decode('%s', 'hex'))"
+              .formatted(INSERT, HexFormat.of().formatHex(DependencyToken.EMPTY.encodeBytes())));
+      backup.saveCut();
+      backup.replaceAgent();
+      statement.execute("COMMIT");
+    }
+
+    assertThat(backup.saveCutAndReadDependencies().untrackedCount).isZero();
   }
 
   @Test

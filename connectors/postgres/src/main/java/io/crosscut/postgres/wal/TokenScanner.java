@@ -2,7 +2,11 @@ package io.crosscut.postgres.wal;
 
 import io.crosscut.connector.external.DependencyCursor;
 import io.crosscut.connector.external.DependencySink;
+import io.crosscut.connector.source.SourceDamagedException;
+import io.crosscut.connector.source.SourceTrimmedException;
+import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.postgresclient.PostgresTokens;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -13,15 +17,27 @@ import java.util.SequencedMap;
  *
  * <p>A transaction's changes, token and commit can lie in different cuts, so the scanner remembers
  * recent transactions. Where it has not seen a transaction's start, it assumes changes. So a new
- * process can count too many untracked writes at first, but not too few.
+ * process first reads the tokens just before its start, whose commits can follow it.
  */
 public final class TokenScanner {
   private static final int MAX_REMEMBERED_TRANSACTIONS = 50_000;
+
+  /** A wrapper sends the commit right after its token. */
+  private static final int MAX_LOOKBACK_BYTES = 4 << 20;
 
   private enum Evidence {
     ROW_CHANGE,
     TOKEN
   }
+
+  private static final DependencySink IGNORING_SINK =
+      new DependencySink() {
+        @Override
+        public void acceptDependency(ExternalDependency dependency) {}
+
+        @Override
+        public void acceptUntrackedWrite() {}
+      };
 
   /** Entries outlive their commit, because a closure round can read a range again. */
   private final SequencedMap<Integer, Evidence> evidenceByTransaction = new LinkedHashMap<>();
@@ -38,12 +54,14 @@ public final class TokenScanner {
   }
 
   public DependencyCursor openCursor(
-      WalInput input, WalFormat format, WalPosition start, WalPosition end) {
+      WalInput input, WalFormat format, WalPosition start, WalPosition end) throws IOException {
     if (start.lsn() < end.lsn() && (start.lsn() < scannedStartLsn || start.lsn() > scannedEndLsn)) {
+      reset();
       evidenceByTransaction.clear();
+      lastUnknownTransactionId = end.probe().getTransactionId();
+      scanEarlierTokens(input, format, start.lsn());
       scannedStartLsn = start.lsn();
       scannedEndLsn = start.lsn();
-      lastUnknownTransactionId = end.probe().getTransactionId();
       recordEvidence(start.probe().getTransactionId(), Evidence.TOKEN);
     }
     WalRecordReader records = new WalRecordReader(input, format, start.lsn());
@@ -55,6 +73,22 @@ public final class TokenScanner {
       }
       return records.getLsn() >= end.lsn();
     };
+  }
+
+  /** Reads only the segment of {@code endLsn}, because the slot retains no earlier one. */
+  private void scanEarlierTokens(WalInput input, WalFormat format, long endLsn) throws IOException {
+    long startLsn = Math.max(format.getSegmentStart(endLsn), endLsn - MAX_LOOKBACK_BYTES);
+    WalRecordReader records =
+        new WalRecordReader(input, format, startLsn - startLsn % format.pageBytes());
+    try {
+      records.skipContinuation(endLsn);
+      while (records.getLsn() < endLsn) {
+        WalRecord record = records.readRecord();
+        record.findMessage().ifPresent(message -> scanMessage(record, message, IGNORING_SINK));
+      }
+    } catch (SourceDamagedException | SourceTrimmedException _) {
+      // The backup already has that WAL, whose timeline the server can have removed.
+    }
   }
 
   private void scanRecord(WalRecord record, DependencySink sink) {

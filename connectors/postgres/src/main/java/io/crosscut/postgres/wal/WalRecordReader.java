@@ -36,6 +36,28 @@ public final class WalRecordReader {
     lsn = startLsn;
   }
 
+  /**
+   * Skips to the first record that starts on this or a later page, but at most to {@code limitLsn}.
+   * Requires a position at the start of a page.
+   */
+  void skipContinuation(long limitLsn) throws IOException {
+    for (; lsn < limitLsn; lsn += format.pageBytes()) {
+      input.readWal(lsn, fragment, PAGE_HEADER_BYTES);
+      if ((fragmentView.getShort(2) & PAGE_CONTINUES_RECORD) == 0) {
+        return;
+      }
+      long remainingBytes = Integer.toUnsignedLong(fragmentView.getInt(16));
+      long recordOffset =
+          (lsn % format.segmentBytes() == 0 ? SEGMENT_HEADER_BYTES : PAGE_HEADER_BYTES)
+              + Math.ceilDiv(remainingBytes, ALIGNMENT_BYTES) * ALIGNMENT_BYTES;
+      if (recordOffset < format.pageBytes()) {
+        lsn += recordOffset;
+        return;
+      }
+    }
+    lsn = limitLsn;
+  }
+
   /** Returns the end of the last record, including its padding. */
   public long getLsn() {
     return lsn;
