@@ -25,4 +25,4 @@ changed result. `TrackingDataSourceTest` checks the tokens in the WAL, `WrappedM
 
 - KB1011: an autocommit batch is atomic. The driver's is too, up to a few hundred statements, and the released documents promise it.
 - A string with `BEGIN` and `COMMIT` follows its token but counts as untracked. Opening the transaction for it would add a warning, and break its isolation clause.
-- Python does not split SQL, so a script with transaction control or a comment can take the snapshot early, and one that leaves an aborted transaction commits without a token.
+- Python did not split SQL, until [a later fix](kb1213-sql-scripts.md).

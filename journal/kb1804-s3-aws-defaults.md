@@ -5,7 +5,8 @@
 ## The default checksum was not verified (KB1804)
 
 AWS gives an object a CRC64NVME unless its upload has another checksum. The SDK skips that algorithm without its native library, so a damaged download was backed up. `Crc64NvmeValidation` computes it
-with one table lookup for each byte. The native library would have added a binary for each platform. The SDK also skips the XXHASH checksums, which only a client's explicit choice produces; they remain unverified.
+with one table lookup for each byte. The native library would have added a binary for each platform. The SDK also skips the XXHASH checksums, which only a client's explicit choice produces. `XxHashValidation` computes those three with hash4j, in the byte order
+of AWS's library. A checksum of a multipart upload's parts is skipped, as in the SDK. `XxHashTest` serves that library's test values from a stub, because MinIO stores none.
 
 `Crc64NvmeTest` serves a damaged reply, and checks the algorithm against MinIO.
 
