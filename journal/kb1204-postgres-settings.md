@@ -10,5 +10,5 @@
 | A leftover `crosscut-recovery.conf` kept production's `postgresql.auto.conf` active | That file also marked a finished step | The marker is outside the base backup | `ChangedSettingsTest` |
 | KB1709: files with mode 644, in a directory with 700 | The process's umask | The completion sets 600 | `RestoreTest` |
 
-**KB1802 is open.** An unlogged sequence writes no WAL, and `BASE_BACKUP` sends only its initial fork. `pg_sequences.last_value` needs a privilege on each sequence, which the documented role lacks, and a value could be applied only by
+**KB1802 stayed open until [a later fix](kb1802-unlogged-sequences.md).** An unlogged sequence writes no WAL, and `BASE_BACKUP` sends only its initial fork. `pg_sequences.last_value` needs a privilege on each sequence, which the documented role lacks, and a value could be applied only by
 running the server. Production's own crash or failover resets it too. `doctor` now names each such sequence, and `RestoreTest` has the expected failure.

@@ -70,6 +70,7 @@ class InspectionTest {
               "CREATE UNLOGGED TABLE cache (id int PRIMARY KEY)",
               "CREATE UNLOGGED TABLE numbered (id serial)",
               "CREATE UNLOGGED SEQUENCE payment_id",
+              "REVOKE pg_read_all_data FROM " + PostgresCluster.BACKUP_USER,
               "ALTER ROLE application SET synchronous_commit = off",
               "CREATE DATABASE closed",
               "REVOKE CONNECT ON DATABASE closed FROM PUBLIC");

@@ -11,7 +11,6 @@ import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.PositionDependency;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ForwardingDisk;
 import io.crosscut.platform.codec.ByteWriter;
@@ -34,6 +33,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -47,6 +49,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** Restores cuts, and checks them through the server's own programs. */
 class RestoreTest {
@@ -174,9 +177,8 @@ class RestoreTest {
     }
   }
 
-  /** Neither the WAL nor a base backup has its value, and the agent's role may not read it. */
+  /** Neither the WAL nor a base backup has its value. */
   @Test
-  @KnownBug(ids = "KB1802", failure = "next value of the copy's sequence")
   void unloggedSequenceContinuesInTheCopy() throws Exception {
     server.executeSql(
         "CREATE UNLOGGED SEQUENCE payment_id",
@@ -186,6 +188,63 @@ class RestoreTest {
       assertThat(Long.parseLong(copy.queryValue("SELECT nextval('payment_id')")))
           .as("next value of the copy's sequence")
           .isGreaterThan(100);
+    }
+  }
+
+  @Test
+  void unloggedSequencesOfAnExtendedCutContinueAfterATakeover() throws Exception {
+    server.executeSql(
+        "CREATE UNLOGGED SEQUENCE payment_id",
+        "CREATE UNLOGGED TABLE staging (id serial)",
+        "SELECT setval('staging_id_seq', 7, false)",
+        "CREATE DATABASE other");
+    PGSimpleDataSource other = server.createDataSource(PostgresServer.SUPERUSER);
+    other.setDatabaseName("other");
+    try (Connection connection = other.getConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE UNLOGGED SEQUENCE \"a?b\" INCREMENT -1");
+      backup.seedSource();
+      backup.replaceAgent();
+      statement.execute("SELECT nextval('\"a?b\"') FROM generate_series(1, 3)");
+    }
+    backup.saveCut();
+    Marker extended;
+    try (TrackedClient migration = new TrackedClient(server);
+        TrackedClient client = new TrackedClient(server)) {
+      migration.executeSql("BEGIN", "DROP TABLE staging");
+      Marker proposal = backup.proposeMarker();
+      PositionDependency commit =
+          client.executeSql(
+              "INSERT INTO payment SELECT nextval('payment_id') FROM generate_series(1, 100)");
+      extended = backup.saveCut(backup.source.extendMarker(proposal, List.of(commit)).marker());
+    }
+    // The agent's session in that database must not make this fail.
+    server.executeSql("DROP DATABASE other");
+    backup.saveCut();
+
+    try (PostgresServer copy = backup.startCopy(extended)) {
+      assertThat(copy.queryValue("SELECT nextval('payment_id')")).isEqualTo("101");
+      assertThat(copy.queryValue("SELECT nextval('staging_id_seq')")).isEqualTo("7");
+      PGSimpleDataSource otherCopy = copy.createDataSource(PostgresServer.SUPERUSER);
+      otherCopy.setDatabaseName("other");
+      try (Connection connection = otherCopy.getConnection();
+          Statement statement = connection.createStatement();
+          ResultSet row = statement.executeQuery("SELECT nextval('\"a?b\"')")) {
+        assertThat(row.next()).isTrue();
+        assertThat(row.getLong(1)).isEqualTo(-4);
+      }
+    }
+  }
+
+  @Test
+  void unloggedSequenceThatFollowsTheSeedingIsFound() throws Exception {
+    backup.seedSource();
+    server.executeSql("CREATE UNLOGGED SEQUENCE payment_id", "SELECT setval('payment_id', 100)");
+
+    server.waitUntil(() -> !WalPosition.decodeMarker(backup.saveCut()).sequences().isEmpty());
+
+    try (PostgresServer copy = backup.startCopy(backup.lastMarker)) {
+      assertThat(copy.queryValue("SELECT nextval('payment_id')")).isEqualTo("101");
     }
   }
 

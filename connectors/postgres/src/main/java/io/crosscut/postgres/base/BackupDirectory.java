@@ -11,6 +11,7 @@ import io.crosscut.platform.ResourceStack;
 import io.crosscut.platform.codec.CorruptDataException;
 import io.crosscut.postgres.wal.Lsn;
 import io.crosscut.postgres.wal.TimelineHistory;
+import io.crosscut.postgres.wal.UnloggedSequence;
 import io.crosscut.postgres.wal.WalCopier;
 import io.crosscut.postgres.wal.WalFormat;
 import java.io.Closeable;
@@ -62,6 +63,7 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
       @Nullable String server,
       @Nullable String timelines,
       @Nullable String base,
+      @Nullable String sequences,
       SortedMap<String, BlobReference> partsByKey,
       int extractedPartCount,
       long fileIndexBytes,
@@ -85,6 +87,7 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
   private final List<UUID> obsoleteBlobIds = new ArrayList<>();
 
   private @Nullable String base;
+  private @Nullable String sequences;
   private int extractedPartCount;
   private long fileIndexBytes;
   private long fileBytes;
@@ -108,6 +111,7 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
       server = state.server;
       timelines = state.timelines;
       base = state.base;
+      sequences = state.sequences;
       partsByKey.putAll(state.partsByKey);
       extractedPartCount = state.extractedPartCount;
       fileIndexBytes = state.fileIndexBytes;
@@ -144,6 +148,7 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
         server,
         timelines,
         base,
+        sequences,
         partsByKey,
         extractedPartCount,
         fileIndexBytes,
@@ -182,6 +187,14 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
     timelines = history.encodeText();
   }
 
+  public List<UnloggedSequence> listSequences() throws IOException {
+    return sequences == null ? List.of() : UnloggedSequence.decodeText(sequences);
+  }
+
+  public void setSequences(List<UnloggedSequence> values) {
+    sequences = values.isEmpty() ? null : UnloggedSequence.encodeText(values);
+  }
+
   public byte @Nullable [] getProgress() {
     return progress;
   }
@@ -213,6 +226,7 @@ public final class BackupDirectory implements MutationVisitor, Closeable {
       }
       case BackupKeys.TIMELINES -> timelines = UTF_8.decode(value.duplicate()).toString();
       case BackupKeys.BASE -> base = UTF_8.decode(value.duplicate()).toString();
+      case BackupKeys.SEQUENCES -> sequences = UTF_8.decode(value.duplicate()).toString();
       default -> writeFileEntry(FileEntry.NO_OFFSET, key, value);
     }
   }

@@ -13,6 +13,9 @@ public final class BackupKeys {
   /** Its value names the base backup that has replaced the seeding's, and counts its parts. */
   static final String BASE = "\0base";
 
+  /** Its value has the newest marker's unlogged sequences. It is absent until there is one. */
+  public static final String SEQUENCES = "\0sequences";
+
   /** Its value is a {@link ServerDescription}. */
   static final String SERVER = "\0server";
 

@@ -39,6 +39,7 @@ public final class BackupScanner {
     state
         .partsByKey()
         .forEach((key, part) -> metadata.add(visitor -> visitor.putBlob(UTF_8.encode(key), part)));
+    addMetadata(BackupKeys.SEQUENCES, state.sequences());
     addMetadata(BackupKeys.SERVER, state.server());
     addMetadata(BackupKeys.TIMELINES, state.timelines());
     if (state.base() != null) {

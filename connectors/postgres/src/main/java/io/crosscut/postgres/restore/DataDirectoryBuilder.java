@@ -9,6 +9,7 @@ import io.crosscut.platform.DiskFile;
 import io.crosscut.platform.storage.AtomicFiles;
 import io.crosscut.postgres.base.BackupDirectory;
 import io.crosscut.postgres.wal.TimelineHistory;
+import io.crosscut.postgres.wal.UnloggedSequence;
 import io.crosscut.postgres.wal.WalFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DataDirectoryBuilder {
   private static final String RECOVERY_FILE = "crosscut-recovery.conf";
+  private static final String SEQUENCE_DIRECTORY = "crosscut-sequences";
   private static final String ORIGINAL_SUFFIX = ".production";
 
   /** They can name production's data directory, tablespaces, WAL archive and primary. */
@@ -65,6 +67,7 @@ final class DataDirectoryBuilder {
     if (origin != null) {
       writeFile(PostgresRebuild.SETTINGS_FILE, PostgresRebuild.formatSetting(origin));
     }
+    writeSequences();
     linkTablespaces(dataDirectory);
     moveSegments(wal, history);
     restrictAccess();
@@ -132,9 +135,27 @@ final class DataDirectoryBuilder {
     hot_standby = off
     restore_command = 'false'
     recovery_target_timeline = '%d'
-    recovery_end_command = 'rm %s'
+    recovery_end_command = 'sh %s/install.sh && rm -r %2$s %3$s'
     """
-        .formatted(timeline, RECOVERY_FILE);
+        .formatted(timeline, SEQUENCE_DIRECTORY, RECOVERY_FILE);
+  }
+
+  /**
+   * The recovery resets the unlogged sequences, then runs {@code recovery_end_command}, and only
+   * then accepts connections. A sequence without an initial fork was created after the cut.
+   */
+  private void writeSequences() throws IOException {
+    disk.deleteRecursively(files.resolve(SEQUENCE_DIRECTORY));
+    disk.createDirectories(files.resolve(SEQUENCE_DIRECTORY));
+    StringBuilder script = new StringBuilder("set -e\n");
+    for (UnloggedSequence sequence : backup.listSequences()) {
+      String pageFile = SEQUENCE_DIRECTORY + "/" + sequence.path().replace('/', '-');
+      AtomicFiles.replace(disk, files.resolve(pageFile), SequencePage.encodePage(sequence));
+      script.append(
+          "[ ! -f %1$s_init ] || dd if=%2$s of=%1$s conv=notrunc,fsync status=none\n"
+              .formatted(sequence.path(), pageFile));
+    }
+    writeFile(SEQUENCE_DIRECTORY + "/install.sh", script.toString());
   }
 
   /** The links are absolute, because a base backup of the copy misreads relative ones. */

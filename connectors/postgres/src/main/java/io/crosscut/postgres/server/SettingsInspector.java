@@ -42,17 +42,23 @@ public final class SettingsInspector {
           + " WHERE relpersistence = 'u' AND relkind = 'r' ORDER BY 1 LIMIT "
           + MAX_LISTED_TABLES;
 
-  /** The sequence of an unlogged table is reset together with that table. */
+  /**
+   * Finds those that {@link SequenceReader} omits. The sequence of an unlogged table is reset
+   * together with that table.
+   */
   private static final String UNLOGGED_SEQUENCE_QUERY =
       """
-      SELECT oid::regclass::text FROM pg_class sequence
-      WHERE relpersistence = 'u' AND relkind = 'S' AND NOT EXISTS (
+      SELECT oid::regclass::text, %1$s FROM pg_class sequence
+      WHERE relpersistence = 'u' AND relkind = 'S' AND (NOT %1$s OR ?::boolean) AND NOT EXISTS (
         SELECT FROM pg_depend JOIN pg_class owner ON owner.oid = refobjid
         WHERE classid = 'pg_class'::regclass AND refclassid = classid AND objid = sequence.oid
           AND owner.relpersistence = 'u')
-      ORDER BY 1 LIMIT %d\
+      ORDER BY 1 LIMIT %2$d\
       """
-          .formatted(MAX_LISTED_TABLES);
+          .formatted(SequenceReader.PRIVILEGE_SQL, MAX_LISTED_TABLES);
+
+  private static final String SEQUENCE_COUNT_QUERY =
+      "SELECT count(*) FROM pg_class WHERE relpersistence = 'u' AND relkind = 'S'";
 
   private static final String OVERRIDE_QUERY =
       """
@@ -266,6 +272,7 @@ public final class SettingsInspector {
   }
 
   private void inspectUnloggedTables(SqlConnection connection) throws IOException {
+    int sequenceCount = 0;
     for (List<String> row :
         connection.queryRows("SELECT datname FROM pg_database WHERE datallowconn ORDER BY 1")) {
       String database = row.getFirst();
@@ -279,13 +286,19 @@ public final class SettingsInspector {
                   .formatted(table.get(1), database),
               "run ALTER TABLE " + table.get(0) + " SET LOGGED, if its rows matter");
         }
-        for (List<String> sequence : other.queryRows(UNLOGGED_SEQUENCE_QUERY)) {
+        sequenceCount += Integer.parseInt(other.queryRow(SEQUENCE_COUNT_QUERY).getFirst());
+        boolean exceedsLimit = sequenceCount > SequenceReader.MAX_SEQUENCE_COUNT;
+        for (List<String> sequence :
+            other.queryRows(UNLOGGED_SEQUENCE_QUERY, Boolean.toString(exceedsLimit))) {
           addFinding(
               WARNING,
               sequence.getFirst(),
               "it is an unlogged sequence in database %s, which a restore resets, so that it repeats its values"
                   .formatted(database),
-              "run ALTER SEQUENCE " + sequence.getFirst() + " SET LOGGED");
+              sequence.get(1).equals("t")
+                  ? "run ALTER SEQUENCE %s SET LOGGED, because a cut has at most %d unlogged ones"
+                      .formatted(sequence.getFirst(), SequenceReader.MAX_SEQUENCE_COUNT)
+                  : "run GRANT pg_read_all_data TO " + config.user());
         }
       } catch (ServerException e) {
         addFinding(

@@ -23,6 +23,7 @@ import io.crosscut.postgres.PostgresConfig;
 import io.crosscut.postgres.restore.PostgresRebuild;
 import io.crosscut.postgres.server.ContentInspector;
 import io.crosscut.postgres.server.PrimarySession;
+import io.crosscut.postgres.server.SequenceReader;
 import io.crosscut.postgres.server.SettingsInspector;
 import io.crosscut.postgres.server.SlotKeeper;
 import io.crosscut.postgres.server.SqlConnection;
@@ -58,6 +59,7 @@ public final class PostgresSource
   private final Supplier<PostgresConfig> config;
   private final LiveHistory history;
   private final SlotKeeper slots;
+  private final SequenceReader sequences;
   private final SnapshotSpool spool;
   private final BaseReplacer bases;
   private final Disk disk;
@@ -73,7 +75,8 @@ public final class PostgresSource
     this.config = config;
     history = new LiveHistory(config, clock, disk);
     slots = new SlotKeeper(config, clusterId);
-    spool = new SnapshotSpool(config, slots::getSlotName, disk);
+    sequences = new SequenceReader(config, clock);
+    spool = new SnapshotSpool(config, slots::getSlotName, sequences, disk);
     bases = new BaseReplacer(config, slots::getSlotName, clock, disk);
     this.disk = disk;
   }
@@ -147,7 +150,7 @@ public final class PostgresSource
     WalPosition start = previous == null ? null : decodeComparedMarker(previous);
     WalPosition end = history.readEndPosition(start);
     if (start != null) {
-      end = end.withBases(bases.proposeState(start, history.getSession()));
+      end = updateSequences(end.withBases(bases.proposeState(start, history.getSession())));
     }
     lastProposal = end;
     lastProposedEpoch = Math.max(lastProposedEpoch, lastEpoch);
@@ -244,13 +247,21 @@ public final class PostgresSource
   @Override
   public MarkerExtension extendMarker(Marker proposed, List<ExternalDependency> required)
       throws IOException {
-    return new MarkerExtender(history).extendMarker(proposed, required);
+    MarkerExtension extension = new MarkerExtender(history).extendMarker(proposed, required);
+    WalPosition end = WalPosition.decodeMarker(extension.marker());
+    return end.probe().equals(WalPosition.decodeMarker(proposed).probe())
+        ? extension
+        : new MarkerExtension(
+            updateSequences(end).createMarker(proposed.epoch()),
+            extension.missing(),
+            extension.unverifiable());
   }
 
   /** The next writer may start a generation at a lower position than this process has released. */
   @Override
   public void releaseWriterState() {
     history.closeSession();
+    sequences.close();
     slots.close();
     bases.discardAttempt();
     tokens.reset();
@@ -272,7 +283,14 @@ public final class PostgresSource
   public void close() {
     bases.discardAttempt();
     history.close();
+    sequences.close();
     slots.close();
+  }
+
+  /** Requires that the probe of {@code end} has committed. */
+  private WalPosition updateSequences(WalPosition end) throws IOException {
+    return end.withSequences(
+        sequences.readSequences(history.getSession().getSqlConnection(), end.sequences()));
   }
 
   private WalPosition decodeComparedMarker(Marker marker) {

@@ -15,6 +15,7 @@ import io.crosscut.postgres.base.FileChunker;
 import io.crosscut.postgres.server.BaseBackupReader;
 import io.crosscut.postgres.server.PrimarySession;
 import io.crosscut.postgres.server.ReplicationConnection;
+import io.crosscut.postgres.server.SequenceReader;
 import io.crosscut.postgres.wal.BaseState;
 import io.crosscut.postgres.wal.WalCopier;
 import io.crosscut.postgres.wal.WalPosition;
@@ -44,10 +45,16 @@ final class SnapshotSpool {
 
   private final Supplier<PostgresConfig> config;
   private final Supplier<String> backupLabel;
+  private final SequenceReader sequences;
   private final Disk disk;
   private final Set<Path> openDirectories = ConcurrentHashMap.newKeySet();
 
-  SnapshotSpool(Supplier<PostgresConfig> config, Supplier<String> backupLabel, Disk disk) {
+  SnapshotSpool(
+      Supplier<PostgresConfig> config,
+      Supplier<String> backupLabel,
+      SequenceReader sequences,
+      Disk disk) {
+    this.sequences = sequences;
     this.backupLabel = backupLabel;
     this.config = config;
     this.disk = disk;
@@ -103,7 +110,11 @@ final class SnapshotSpool {
     }
     files.finishFiles(session.getFormat().getSegmentStart(startLsn));
     // Only this session is certain to continue the history of the copied files.
-    WalPosition end = start.withProbe(session.commitProbe());
+    WalPosition end =
+        start
+            .withProbe(session.commitProbe())
+            .withSequences(sequences.readAllSequences(session.getSqlConnection()));
+    directory.setSequences(end.sequences());
     // Recovery validates the header of the first segment, so the copy starts there.
     WalCopier copier =
         new WalCopier(

@@ -9,14 +9,16 @@ import io.crosscut.postgres.base.BackupKeys;
 import io.crosscut.postgres.base.BaseChanges;
 import io.crosscut.postgres.wal.BaseState;
 import io.crosscut.postgres.wal.Lsn;
+import io.crosscut.postgres.wal.UnloggedSequence;
 import io.crosscut.postgres.wal.WalCopier;
 import io.crosscut.postgres.wal.WalPosition;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.LongPredicate;
 
 /**
  * Reads WAL entries. A delta that ends on a new timeline ends with that timeline's history, and
- * then with the changes of its base backups.
+ * then with the changes of its base backups and unlogged sequences.
  */
 final class WalCursor implements SourceCursor {
   private final LiveHistory history;
@@ -25,6 +27,7 @@ final class WalCursor implements SourceCursor {
   private final RecordEncoder encoder = new RecordEncoder();
   private long markerTimeline;
   private BaseState markerBases;
+  private List<UnloggedSequence> markerSequences;
 
   /** Covers all that the cursor has read, so a later session must have it too. */
   private WalPosition.Probe coveringProbe;
@@ -37,6 +40,7 @@ final class WalCursor implements SourceCursor {
     copier = new WalCopier(history, history.getSession().getFormat(), start.lsn(), start.lsn());
     markerTimeline = start.probe().timeline();
     markerBases = start.bases();
+    markerSequences = start.sequences();
     coveringProbe = start.probe();
     history.setUnshippedLsn(start.lsn());
   }
@@ -77,6 +81,12 @@ final class WalCursor implements SourceCursor {
       encoder.writeRecord(change, sink);
     }
     markerBases = end.bases();
+    if (!end.sequences().equals(markerSequences)) {
+      markerSequences = end.sequences();
+      String text = UnloggedSequence.encodeText(markerSequences);
+      encoder.writeRecord(
+          visitor -> visitor.put(UTF_8.encode(BackupKeys.SEQUENCES), UTF_8.encode(text)), sink);
+    }
     return true;
   }
 

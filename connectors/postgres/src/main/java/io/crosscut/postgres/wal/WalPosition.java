@@ -1,5 +1,7 @@
 package io.crosscut.postgres.wal;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
@@ -28,6 +30,7 @@ import java.util.Set;
  * @param runEnds the newest ends of runs between the base backup and {@code probe}, oldest first
  * @param replicaRunIds the present and the newest earlier runs of the replicas, oldest first
  * @param abandonedRunIds the newest runs from before a loss that a seeding has accepted
+ * @param sequences as they were after {@code probe}
  */
 public record WalPosition(
     long lsn,
@@ -35,7 +38,8 @@ public record WalPosition(
     List<RunEnd> runEnds,
     List<Long> replicaRunIds,
     List<Long> abandonedRunIds,
-    BaseState bases) {
+    BaseState bases,
+    List<UnloggedSequence> sequences) {
   private static final int FORMAT_VERSION = 2;
 
   /** Its positions have no runs and no base state. */
@@ -76,7 +80,8 @@ public record WalPosition(
     }
 
     public WalPosition getEndPosition() {
-      return new WalPosition(endLsn, this, List.of(), List.of(), List.of(), BaseState.UNKNOWN);
+      return new WalPosition(
+          endLsn, this, List.of(), List.of(), List.of(), BaseState.UNKNOWN, List.of());
     }
   }
 
@@ -112,7 +117,10 @@ public record WalPosition(
           List.copyOf(runEnds),
           readRunIds(input),
           readRunIds(input),
-          BaseState.readFrom(input));
+          BaseState.readFrom(input),
+          input.hasRemaining()
+              ? UnloggedSequence.decodeText(UTF_8.decode(input.readSized()).toString())
+              : List.of());
     } catch (CorruptDataException e) {
       throw new UncheckedIOException(e);
     }
@@ -163,6 +171,9 @@ public record WalPosition(
       runIds.forEach(output::writeVarLong);
     }
     bases.writeTo(output);
+    if (!sequences.isEmpty()) {
+      output.writeSized(UTF_8.encode(UnloggedSequence.encodeText(sequences)));
+    }
     return new Position(Arrays.copyOf(output.getArray(), output.getSize()));
   }
 
@@ -177,7 +188,8 @@ public record WalPosition(
     if (ends.size() > MAX_RUN_END_COUNT) {
       ends.removeFirst();
     }
-    return new WalPosition(lsn, probe, List.copyOf(ends), replicaRunIds, abandonedRunIds, bases);
+    return new WalPosition(
+        lsn, probe, List.copyOf(ends), replicaRunIds, abandonedRunIds, bases, sequences);
   }
 
   /** Returns a copy that also has the present runs of the replicas, and forgets the oldest ones. */
@@ -187,7 +199,8 @@ public record WalPosition(
     while (runIds.size() > presentRunIds.size() + MAX_EARLIER_REPLICA_RUN_COUNT) {
       runIds.removeFirst();
     }
-    return new WalPosition(lsn, probe, runEnds, List.copyOf(runIds), abandonedRunIds, bases);
+    return new WalPosition(
+        lsn, probe, runEnds, List.copyOf(runIds), abandonedRunIds, bases, sequences);
   }
 
   /**
@@ -203,7 +216,8 @@ public record WalPosition(
     while (runIds.size() > 2 * MAX_RUN_END_COUNT) {
       runIds.removeFirst();
     }
-    return new WalPosition(lsn, probe, runEnds, replicaRunIds, List.copyOf(runIds), bases);
+    return new WalPosition(
+        lsn, probe, runEnds, replicaRunIds, List.copyOf(runIds), bases, sequences);
   }
 
   public boolean isAbandoned(PositionDependency dependency) {
@@ -231,7 +245,7 @@ public record WalPosition(
   /** Returns a copy at the end of {@code newProbe}. */
   public WalPosition withProbe(Probe newProbe) {
     return new WalPosition(
-        newProbe.endLsn, newProbe, runEnds, replicaRunIds, abandonedRunIds, bases);
+        newProbe.endLsn, newProbe, runEnds, replicaRunIds, abandonedRunIds, bases, sequences);
   }
 
   /**
@@ -249,11 +263,18 @@ public record WalPosition(
   }
 
   public WalPosition withLsn(long newLsn) {
-    return new WalPosition(newLsn, probe, runEnds, replicaRunIds, abandonedRunIds, bases);
+    return new WalPosition(
+        newLsn, probe, runEnds, replicaRunIds, abandonedRunIds, bases, sequences);
   }
 
   public WalPosition withBases(BaseState newBases) {
-    return new WalPosition(lsn, probe, runEnds, replicaRunIds, abandonedRunIds, newBases);
+    return new WalPosition(
+        lsn, probe, runEnds, replicaRunIds, abandonedRunIds, newBases, sequences);
+  }
+
+  public WalPosition withSequences(List<UnloggedSequence> newSequences) {
+    return new WalPosition(
+        lsn, probe, runEnds, replicaRunIds, abandonedRunIds, bases, newSequences);
   }
 
   /** Returns whether a cut that ends here has all commits that {@code dependency} stands for. */

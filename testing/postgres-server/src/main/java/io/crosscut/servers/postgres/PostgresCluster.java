@@ -195,7 +195,8 @@ public final class PostgresCluster implements Closeable {
     primary.createPrimary(getPasswordFile(), allSettings);
     primary.start();
     primary.executeSql(
-        "CREATE ROLE %s LOGIN REPLICATION PASSWORD '%s'".formatted(BACKUP_USER, password),
+        "CREATE ROLE %s LOGIN REPLICATION IN ROLE pg_read_all_data PASSWORD '%s'"
+            .formatted(BACKUP_USER, password),
         "CREATE ROLE %s LOGIN PASSWORD '%s'".formatted(APPLICATION_USER, password),
         "GRANT CREATE ON SCHEMA public TO " + APPLICATION_USER);
   }
