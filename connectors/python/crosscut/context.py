@@ -11,6 +11,7 @@ from itertools import chain
 from typing import Self
 
 from crosscut.carried import CarriedDependencies, WriteDestination, count_bytes, get_key
+from crosscut.observation_times import ObservationTimes, create_time, is_time
 from crosscut.tokens import Dependency, DependencyToken, Item, Position
 
 MAX_DEPENDENCY_BYTES = 64 << 10
@@ -49,10 +50,17 @@ class PendingWrite:
     carried_sequence: int
     provisional_omission_count: int
     import_count: int
+    time_sequence: int
 
-    def record_acknowledgement(self, position: Position) -> None:
-        """Replace the carried dependencies by ``position``, which covers the stored token."""
-        self.context._replace_carried(self, position)
+    def record_acknowledgement(self, position: Position, time_stream_id: int | None = None) -> None:
+        """Replace the carried dependencies by ``position``, which covers the stored token.
+
+        The start of this write becomes an observation time of ``time_stream_id``.
+        """
+        with self.context._lock:
+            self.context._replace_carried(self, position)
+            if time_stream_id is not None:
+                self.context.add_dependency(create_time(time_stream_id, self.started_at_ms))
 
 
 class DependencyContext:
@@ -83,6 +91,7 @@ class DependencyContext:
             _MAX_INHERITED_ITEM_BYTES, _MAX_EXPORTED_ITEM_BYTES
         )
         self._carried_sequence = 0
+        self._observation_times = ObservationTimes()
         # The sequence number through which each destination has the carried dependencies.
         self._stored_sequences: dict[int, int] = {}
 
@@ -99,6 +108,9 @@ class DependencyContext:
         """Add what a reply reveals. Call it before the application can see that reply."""
         key = get_key(dependency)
         with self._lock:
+            if isinstance(dependency, Position) and is_time(dependency):
+                self._observation_times.add_time(dependency)
+                return
             self._observed_since_ms = self._observed_since_ms or _read_clock_ms()
             known = self._dependencies.get(key)
             if known is None:
@@ -109,6 +121,12 @@ class DependencyContext:
             elif isinstance(known, Position) and isinstance(dependency, Position):
                 dependency = max(known, dependency)
             self._dependencies[key] = dependency
+
+    def add_timed_dependency(self, position: Position, observation_time: Position) -> None:
+        """Add ``position`` together with a result of ``create_time``."""
+        with self._lock:
+            self.add_dependency(position)
+            self.add_dependency(observation_time)
 
     def add_item(self, item: Item, log: ItemLog) -> None:
         """Add an item that a wait can confirm only once ``log`` has stored it."""
@@ -135,7 +153,9 @@ class DependencyContext:
     def merge_token(self, token: DependencyToken, observed_since_ms: int = 0) -> None:
         """``observed_since_ms`` precedes every observation of ``token``; 0 if it is unknown."""
         with self._lock:
-            for dependency in token.dependencies:
+            for dependency in chain(
+                token.dependencies, filter(is_time, token.carried_dependencies)
+            ):
                 known = self._dependencies.get(get_key(dependency))
                 self.add_dependency(dependency)
                 if self._dependencies.get(get_key(dependency)) != known:
@@ -158,7 +178,8 @@ class DependencyContext:
         with self._lock:
             now_s = time.monotonic()
             for dependency in token.dependencies:
-                if not destination.is_own(dependency):
+                # The closure has checked a stored time with the write that has it.
+                if not is_time(dependency) and not destination.is_own(dependency):
                     self._carried_sequence += 1
                     carried = self._carried_positions if isinstance(dependency, Position) else items
                     carried.add_dependency(
@@ -202,7 +223,9 @@ class DependencyContext:
         """Return the token for another context."""
         with self._lock:
             exported = (carried.list_exported() for carried in self._list_carried())
-            return self._create_token(()).add_carried(chain.from_iterable(exported))
+            return self._create_token(()).add_carried(
+                chain(*exported, self._observation_times.list_oldest())
+            )
 
     def count_dependencies(self) -> int:
         return len(self._dependencies)
@@ -220,6 +243,7 @@ class DependencyContext:
                 for carried in self._list_carried()
                 for dependency in carried.list_unstored(destination_id, stored_sequence)
             ]
+            unstored += self._observation_times.list_oldest()
             uncarried_token = self._create_token(())
             return PendingWrite(
                 self,
@@ -231,6 +255,7 @@ class DependencyContext:
                 self._carried_sequence,
                 self._provisional_omission_count,
                 self._import_count,
+                self._observation_times.sequence,
             )
 
     def _create_token(self, carried: Iterable[Dependency]) -> DependencyToken:
@@ -272,6 +297,7 @@ class DependencyContext:
                 if self._dependencies.get(get_key(dependency)) == dependency:
                     del self._dependencies[get_key(dependency)]
                     self._byte_count -= count_bytes(dependency)
+            self._observation_times.remove_through_sequence(write.time_sequence)
             self._provisional_omissions = {
                 read: number
                 for read, number in self._provisional_omissions.items()

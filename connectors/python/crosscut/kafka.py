@@ -14,6 +14,7 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, Message, Produ
 
 from crosscut.carried import WriteDestination
 from crosscut.context import CARRIED_RETENTION_S, DependencyContext, get_current_context
+from crosscut.observation_times import create_time
 from crosscut.tokens import DependencyToken, InvalidTokenError, Item, Position, compute_stream_id
 
 TOKEN_HEADER = "crosscut-token"
@@ -23,6 +24,8 @@ _LOG_HISTORY = 0
 _COMMITTED_HISTORY = 1
 _OBSERVED_GROUP_BIT = 1 << 49
 _METADATA_TIMEOUT_S = 10
+# The default of max.poll.interval.ms.
+_MAX_PREFETCH_AGE_MS = 300_000
 
 DeliveryCallback = Callable[[KafkaError | None, Message], None]
 
@@ -34,6 +37,7 @@ class _PositionFactory:
         self._cluster_id: str | None = None
         self._address = str(settings.get("bootstrap.servers", settings.get("metadata.broker.list")))
         self._topics_by_stream_id: dict[int, str] = {}
+        self._time_stream_ids: dict[str, int] = {}
 
     def create_destination(self, topic: str) -> WriteDestination:
         """The cluster's id is unknown before the first reply, so its address identifies it."""
@@ -60,6 +64,13 @@ class _PositionFactory:
         stream_id = compute_stream_id("kafka", self._cluster_id, topic, str(partition))
         self._topics_by_stream_id[stream_id] = topic
         return Position(stream_id, history, offset)
+
+    def get_time_stream_id(self, topic: str) -> int:
+        """Return the stream of the topic's observation times. Call it after ``create_position``."""
+        if topic not in self._time_stream_ids:
+            cluster_id = str(self._cluster_id)
+            self._time_stream_ids[topic] = compute_stream_id("kafka", cluster_id, topic, "0")
+        return self._time_stream_ids[topic]
 
 
 class TrackedProducer(Producer):
@@ -155,7 +166,9 @@ class TrackedProducer(Producer):
         def record_delivery(error: KafkaError | None, message: Message) -> None:
             if not error:
                 if position := self._find_position(message):
-                    write.record_acknowledgement(position)
+                    write.record_acknowledgement(
+                        position, self._positions.get_time_stream_id(topic)
+                    )
                 else:
                     write.context.record_omission()
             if callback:
@@ -271,7 +284,7 @@ class TrackedConsumer(Consumer):
         start, error = _find_offset(message), message.error()
         if start and not error:
             end = TopicPartition(start.topic, start.partition, start.offset + 1)
-            self._record_position(context, end, self._read_history)
+            self._record_position(context, end, self._read_history, message.timestamp()[1])
             self._record_message_token(context, start.topic, message)
         elif start and error and error.code() == KafkaError._PARTITION_EOF:
             self._record_position(context, start, self._read_history)
@@ -313,14 +326,29 @@ class TrackedConsumer(Consumer):
         self._record_position(get_current_context(), offset, history)
 
     def _record_position(
-        self, context: DependencyContext, end: TopicPartition, history: int
+        self,
+        context: DependencyContext,
+        end: TopicPartition,
+        history: int,
+        timestamp_ms: int | None = None,
     ) -> None:
-        if position := self._positions.create_position(
+        """The consumer can have fetched the last record long ago, but not before ``timestamp_ms``.
+
+        A much older timestamp is that of an event, or the consumer is behind.
+        """
+        position = self._positions.create_position(
             self, end.topic, end.partition, history, end.offset
-        ):
+        )
+        if not position:
+            context.record_omission()
+        elif history > _COMMITTED_HISTORY:
             context.add_dependency(position)
         else:
-            context.record_omission()
+            observed_ms = now_ms = int(time.time() * 1000)
+            if timestamp_ms is not None:
+                observed_ms = max(now_ms - _MAX_PREFETCH_AGE_MS, min(now_ms, timestamp_ms))
+            stream_id = self._positions.get_time_stream_id(end.topic)
+            context.add_timed_dependency(position, create_time(stream_id, observed_ms))
 
 
 def _select_valid(offsets: Iterable[TopicPartition]) -> list[TopicPartition]:

@@ -1,5 +1,6 @@
 """Tests the Kafka wrappers against librdkafka's in-process broker."""
 
+import time
 import unittest
 from contextlib import closing
 from unittest import mock
@@ -33,6 +34,25 @@ class KafkaTest(unittest.TestCase):
         (position,) = token.dependencies
         assert isinstance(position, Position)
         self.assertEqual(position.position, 3)
+
+    def test_token_has_the_oldest_observation_time_until_a_write_carries_it(self) -> None:
+        context = self.enterContext(DependencyContext().make_current())
+        producer = TrackedProducer({"test.mock.num.brokers": 1, "log_level": 0})
+        start_s = int(time.time())
+        producer.produce("payments", b"value", partition=0, timestamp=(start_s - 60) * 1000)
+        producer.flush()
+        self.assertGreaterEqual(read_observation_seconds(context)[0], start_s)
+        with DependencyContext().make_current() as reader, open_consumer(producer) as consumer:
+            consumer.assign([TopicPartition("payments", 0, 0)])
+            self.assertIsNotNone(consumer.poll(60))
+        earlier_write = context.start_write()
+
+        context.import_token(reader.export_token())
+
+        earlier_write.record_acknowledgement(Position(1, 0, 1))
+        self.assertEqual(read_observation_seconds(context), [start_s - 60])
+        context.start_write().record_acknowledgement(Position(1, 0, 2))
+        self.assertEqual(read_observation_seconds(context), [])
 
     def test_producer_refuses_each_spelling_of_weak_acknowledgements(self) -> None:
         for settings in ({"default.topic.config": {"acks": 1}}, {"topic.acks": 1}):
@@ -97,6 +117,14 @@ class KafkaTest(unittest.TestCase):
                 if isinstance(each, Position) and each.history > 1
             ]
             self.assertEqual(positions, [(1 << 49 | 170848535914785, 1)])
+
+
+def read_observation_seconds(context: DependencyContext) -> list[int]:
+    return [
+        (1 << 32) - each.position
+        for each in context.start_write().token.dependencies
+        if isinstance(each, Position) and each.history == 1 << 31
+    ]
 
 
 def open_consumer(producer: TrackedProducer) -> closing[TrackedConsumer]:

@@ -77,6 +77,8 @@ public final class DependencyContext {
   private final List<CarriedDependencies> carriedSets =
       List.of(carriedPositions, carriedItems, inheritedItems);
 
+  private final ObservationTimes observationTimes = new ObservationTimes();
+
   /** In the order of their last use. */
   private final Map<Long, DestinationState> statesByDestinationId =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
@@ -129,6 +131,7 @@ public final class DependencyContext {
     private final @Nullable WriteDestination destination;
     private final WriteToken token;
     private final DestinationState state;
+    private final long timeSequenceAtStart = observationTimes.getSequence();
     private final long omissionCountAtStart = omissionCount;
     private final long provisionalCountAtStart = provisionalOmissionCount;
     private final long importCountAtStart = importCount;
@@ -144,7 +147,12 @@ public final class DependencyContext {
         carriedSets.forEach(carried -> unstored.add(carried.copyEntriesAfter(state.storedVersion)));
         state.lastToken =
             new WriteToken(
-                version, dependencies.copyEntries(), unstored, destination, isComplete());
+                version,
+                dependencies.copyEntries(),
+                unstored,
+                observationTimes.listOldest(),
+                destination,
+                isComplete());
       }
       token = state.lastToken;
     }
@@ -165,6 +173,18 @@ public final class DependencyContext {
      * #startWrite} stay.
      */
     public void recordAcknowledgement(PositionDependency position) {
+      recordAcknowledgement(position, null);
+    }
+
+    /**
+     * Also adds the start of this write to the {@link ObservationTimes} of {@code timeStreamId}.
+     */
+    public void recordTimedAcknowledgement(PositionDependency position, long timeStreamId) {
+      recordAcknowledgement(position, ObservationTimes.createTime(timeStreamId, startedAtMs));
+    }
+
+    private void recordAcknowledgement(
+        PositionDependency position, @Nullable PositionDependency time) {
       // One reply of a broker acknowledges thousands of writes, and the newest replaces the most.
       List<ExternalDependency> ownDependencies =
           destination == null || token.getContextVersion() <= state.storedVersion
@@ -174,6 +194,7 @@ public final class DependencyContext {
         if (token.getContextVersion() > state.storedVersion) {
           replaceDependencies(ownDependencies);
         }
+        observationTimes.removeThroughSequence(timeSequenceAtStart);
         carriedOmissionCount = Math.max(carriedOmissionCount, omissionCountAtStart);
         if (!provisionalOmissions.isEmpty()) {
           provisionalOmissions.values().removeIf(number -> number <= provisionalCountAtStart);
@@ -182,6 +203,9 @@ public final class DependencyContext {
         observedSinceMs = Math.max(observedSinceMs, startedAtMs);
         version++;
         addDependency(position);
+        if (time != null) {
+          addTime(time);
+        }
       }
     }
 
@@ -231,12 +255,29 @@ public final class DependencyContext {
 
   /** Adds what a reply reveals. Call it before the application can see that reply. */
   public synchronized void addDependency(ExternalDependency dependency) {
+    if (ObservationTimes.isTime(dependency)) {
+      addTime((PositionDependency) dependency);
+      return;
+    }
     if (observedSinceMs == 0) {
       observedSinceMs = System.currentTimeMillis();
     }
     if (!dependencies.impliesDependency(dependency)
         && !dependencies.addDependency(dependency, ++version)) {
       recordOmission();
+    }
+  }
+
+  /** Adds {@code position} together with a result of {@link ObservationTimes#createTime}. */
+  public synchronized void addTimedDependency(
+      PositionDependency position, PositionDependency time) {
+    addDependency(position);
+    addTime(time);
+  }
+
+  private void addTime(PositionDependency time) {
+    if (observationTimes.addTime(time)) {
+      version++;
     }
   }
 
@@ -268,10 +309,14 @@ public final class DependencyContext {
 
   /** Adds the dependencies of another context's token. */
   public synchronized void mergeToken(DependencyToken token) {
-    if (!token.dependencies().stream().allMatch(dependencies::impliesDependency)) {
+    if (!token.dependencies().stream()
+        .allMatch(each -> dependencies.impliesDependency(each) || ObservationTimes.isTime(each))) {
       importCount++;
     }
     token.dependencies().forEach(this::addDependency);
+    token.carriedDependencies().stream()
+        .filter(ObservationTimes::isTime)
+        .forEach(this::addDependency);
     addCarriedDependencies(
         DependencyToken.createToken(token.carriedDependencies()), UNKNOWN_DESTINATION);
     if (!token.isComplete()) {
@@ -317,7 +362,8 @@ public final class DependencyContext {
       List<ExternalDependency> stored, WriteDestination destination, CarriedDependencies items) {
     long nowNanos = monotonicClock.getAsLong();
     for (ExternalDependency dependency : stored) {
-      if (!destination.ownDependencies().test(dependency)) {
+      // The closure has checked a stored time with the write that has it.
+      if (!ObservationTimes.isTime(dependency) && !destination.ownDependencies().test(dependency)) {
         (dependency instanceof PositionDependency ? carriedPositions : items)
             .addDependency(dependency, ++version, destination.id(), nowNanos);
       }
@@ -385,6 +431,7 @@ public final class DependencyContext {
     synchronized (this) {
       expireCarried(monotonicClock.getAsLong());
       carriedSets.forEach(carried -> carried.visitExported(exported::add));
+      exported.addAll(observationTimes.listOldest());
       uncarried = copyUncarried();
     }
     DependencyToken token = uncarried.getToken();
@@ -415,7 +462,8 @@ public final class DependencyContext {
   }
 
   private WriteToken copyUncarried() {
-    return new WriteToken(version, dependencies.copyEntries(), List.of(), null, isComplete());
+    return new WriteToken(
+        version, dependencies.copyEntries(), List.of(), List.of(), null, isComplete());
   }
 
   private boolean isComplete() {

@@ -13,6 +13,7 @@ final class WriteToken {
   private final long contextVersion;
   private final @Nullable Entry[] uncarried;
   private final List<@Nullable Entry[]> carried;
+  private final List<ExternalDependency> times;
   private final @Nullable WriteDestination destination;
   private final boolean isComplete;
 
@@ -25,11 +26,13 @@ final class WriteToken {
       long contextVersion,
       @Nullable Entry[] uncarried,
       List<@Nullable Entry[]> carried,
+      List<ExternalDependency> times,
       @Nullable WriteDestination destination,
       boolean isComplete) {
     this.contextVersion = contextVersion;
     this.uncarried = uncarried;
     this.carried = carried;
+    this.times = times;
     this.destination = destination;
     this.isComplete = isComplete;
   }
@@ -70,6 +73,7 @@ final class WriteToken {
         }
       }
     }
+    dependencies.addAll(times);
     return dependencies;
   }
 }

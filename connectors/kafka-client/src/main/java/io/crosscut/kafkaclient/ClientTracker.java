@@ -3,6 +3,7 @@ package io.crosscut.kafkaclient;
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.InvalidDependencyTokenException;
+import io.crosscut.externalclient.ObservationTimes;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.externalclient.StreamIds;
 import io.crosscut.externalclient.WriteDestination;
@@ -27,9 +28,13 @@ import org.jspecify.annotations.Nullable;
 final class ClientTracker {
   static final String CONFIG_KEY = "crosscut.tracker";
 
+  /** The default of {@code max.poll.interval.ms}. */
+  private static final long MAX_PREFETCH_AGE_MS = 300_000;
+
   private final Supplier<DependencyContext> contextSupplier;
   private final Map<String, Object> configs;
   private final Map<TopicPartition, Long> streamIds = new ConcurrentHashMap<>();
+  private final Map<String, Long> timeStreamIds = new ConcurrentHashMap<>();
   private final Map<Long, String> topicsByStreamId = new ConcurrentHashMap<>();
   private final Map<String, WriteDestination> destinationsByTopic = new ConcurrentHashMap<>();
   private final long readHistory;
@@ -81,6 +86,7 @@ final class ClientTracker {
     if (reportedId != null && !reportedId.equals(clusterId)) {
       clusterId = reportedId;
       streamIds.clear();
+      timeStreamIds.clear();
       topicsByStreamId.clear();
     }
   }
@@ -123,7 +129,33 @@ final class ClientTracker {
 
   /** Records that the application has seen the records of {@code partition} below an offset. */
   void recordRead(DependencyContext context, TopicPartition partition, long endOffset) {
-    recordPosition(context, partition, readHistory, endOffset);
+    recordRead(context, partition, endOffset, Long.MAX_VALUE);
+  }
+
+  /**
+   * A consumer can have fetched the last record long before it returns it, but not before {@code
+   * timestampMs}. A much older timestamp is that of an event, or the consumer is behind.
+   */
+  void recordRead(
+      DependencyContext context, TopicPartition partition, long endOffset, long timestampMs) {
+    PositionDependency dependency = createDependency(partition, readHistory, endOffset);
+    if (dependency == null) {
+      context.recordOmission();
+      return;
+    }
+    long nowMs = System.currentTimeMillis();
+    context.addTimedDependency(
+        dependency,
+        ObservationTimes.createTime(
+            getTimeStreamId(partition.topic()),
+            Math.max(nowMs - MAX_PREFETCH_AGE_MS, Math.min(nowMs, timestampMs))));
+  }
+
+  /** Requires that the cluster has reported its id. */
+  long getTimeStreamId(String topic) {
+    return timeStreamIds.computeIfAbsent(
+        topic,
+        key -> KafkaDependencies.computeTimeStreamId(Objects.requireNonNull(clusterId), key));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.crosscut.kafkaclient;
 
 import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.externalclient.ObservationTimes;
 import io.crosscut.externalclient.StreamIds;
 
 /** How a token names what a client has seen in Kafka. docs/reference/kafka.md specifies it. */
@@ -25,6 +26,11 @@ public final class KafkaDependencies {
   /** Returns the stream id of one partition. */
   public static long computeStreamId(String clusterId, String topic, int partition) {
     return StreamIds.computeStreamId("kafka", clusterId, topic, Integer.toString(partition));
+  }
+
+  /** Returns the stream that has the {@link ObservationTimes} of all partitions of a topic. */
+  public static long computeTimeStreamId(String clusterId, String topic) {
+    return computeStreamId(clusterId, topic, 0);
   }
 
   /**

@@ -78,7 +78,10 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
   public DependencyContext createContext(ConsumerRecord<K, V> record) {
     DependencyContext context = new DependencyContext();
     tracker.recordRead(
-        context, new TopicPartition(record.topic(), record.partition()), record.offset() + 1);
+        context,
+        new TopicPartition(record.topic(), record.partition()),
+        record.offset() + 1,
+        record.timestamp());
     tracker.recordRecordToken(context, record.topic(), record.timestamp(), record.headers());
     return context;
   }
@@ -95,7 +98,7 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
       return records;
     } catch (RecordDeserializationException e) {
       DependencyContext context = tracker.getContext();
-      tracker.recordRead(context, e.topicPartition(), e.offset() + 1);
+      tracker.recordRead(context, e.topicPartition(), e.offset() + 1, e.timestamp());
       tracker.recordRecordToken(context, e.topicPartition().topic(), e.timestamp(), e.headers());
       if (group != null) {
         group.recordConsumed(e.topicPartition(), e.offset());

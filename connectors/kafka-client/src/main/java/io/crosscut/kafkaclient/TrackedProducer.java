@@ -182,7 +182,7 @@ public final class TrackedProducer<K, V> extends KafkaProducer<K, V> {
     if (openTransaction != null) {
       openTransaction.recordAcknowledgement(metadata.topic(), position);
     }
-    write.recordAcknowledgement(position);
+    write.recordTimedAcknowledgement(position, tracker.getTimeStreamId(metadata.topic()));
   }
 
   /** Replaces the token of a forwarded record, and leaves the application's record unchanged. */

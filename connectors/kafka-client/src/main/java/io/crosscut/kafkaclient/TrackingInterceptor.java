@@ -55,7 +55,8 @@ public final class TrackingInterceptor<K, V>
       List<ConsumerRecord<K, V>> consumed = records.records(partition);
       if (!consumed.isEmpty()) {
         DependencyContext context = getTracker().getContext();
-        getTracker().recordRead(context, partition, consumed.get(consumed.size() - 1).offset() + 1);
+        ConsumerRecord<K, V> last = consumed.get(consumed.size() - 1);
+        getTracker().recordRead(context, partition, last.offset() + 1, last.timestamp());
         getTracker().recordRecordTokens(context, partition.topic(), consumed);
         GroupTracker group = getTracker().getGroup();
         if (group != null) {

@@ -4,6 +4,7 @@ import io.crosscut.externalclient.DependencyAccumulator;
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.externalclient.ObservationTimes;
 import io.crosscut.externalclient.PositionDependency;
 import java.util.HashMap;
 import java.util.Map;
@@ -85,7 +86,8 @@ final class TransactionTracker {
         && token.dependencies().stream()
             .allMatch(
                 dependency ->
-                    stored.impliesDependency(dependency)
+                    ObservationTimes.isTime(dependency)
+                        || stored.impliesDependency(dependency)
                         || writtenPositions.impliesDependency(dependency));
   }
 }

@@ -19,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.external.CutClosure;
 import io.crosscut.connector.external.CutClosure.MarkerExtension;
+import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.connector.source.RecordSink;
@@ -31,6 +32,7 @@ import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.kafka.cut.CutCodec;
+import io.crosscut.kafka.cut.CutCoverage;
 import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.cut.LeaderHistory;
 import io.crosscut.kafka.cut.LogPrefix;
@@ -39,7 +41,6 @@ import io.crosscut.kafka.source.KafkaSource;
 import io.crosscut.kafkaclient.KafkaDependencies;
 import io.crosscut.kafkaclient.TrackedConsumer;
 import io.crosscut.kafkaclient.TrackedProducer;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.servers.kafka.KafkaCluster;
 import java.io.IOException;
@@ -219,8 +220,8 @@ class KafkaSourceTest {
             consumer.poll(Duration.ofMillis(20)).forEach(records::add);
             return !records.isEmpty();
           });
+      assertThat(reader.getToken().dependencies()).isEqualTo(context.getToken().dependencies());
       assertThat(reader.getToken())
-          .isEqualTo(context.getToken())
           .isEqualTo(consumer.createContext(records.getFirst()).getToken());
       consumer.commitSync();
     }
@@ -233,13 +234,23 @@ class KafkaSourceTest {
 
   /**
    * {@link KafkaFailoverTest} causes such a loss, and checks a write that follows it at once. Here
-   * the marker dates it a minute back. A token for a lost record equals that of the stored one.
+   * the marker dates it a minute back, and a consumer gets a record with an earlier timestamp.
    */
   @Test
-  @KnownBug(ids = "KB400", failure = "dependencies that are missing or untracked")
   void lateWriteThatDependsOnAReusedOffsetIsNotTracked() throws Exception {
-    sendValues(producer, topic, "reused");
-    List<ExternalDependency> lost = context.getToken().dependencies();
+    long lostAtMs = System.currentTimeMillis() - 60_000;
+    producer.send(new ProducerRecord<>(topic, 0, lostAtMs - 1000, "key", "reused")).get();
+    DependencyContext reader = new DependencyContext();
+    try (TrackedConsumer<String, String> consumer =
+        new TrackedConsumer<>(createSettings(cluster), null, null, () -> reader)) {
+      consumer.assign(List.of(new TopicPartition(topic, 0)));
+      consumer.seek(new TopicPartition(topic, 0), 0);
+      waitUntil("the record is read", () -> !consumer.poll(Duration.ofMillis(20)).isEmpty());
+    }
+    DependencyContext receiver = new DependencyContext();
+    receiver.importToken(reader.exportToken());
+    List<ExternalDependency> lost = receiver.startWrite().getToken().dependencies();
+    List<ExternalDependency> reused = context.startWrite().getToken().dependencies();
     Marker proposed = backup.proposeMarker();
     CutState state = CutCodec.decodeMarker(proposed);
     List<CutState.Partition> partitions =
@@ -259,7 +270,7 @@ class KafkaSourceTest {
                                 partition.leaders().epoch() + 2,
                                 false,
                                 0,
-                                System.currentTimeMillis() - 60_000)))
+                                lostAtMs)))
             .toList();
     Marker afterLoss =
         CutCodec.encodeMarker(
@@ -272,7 +283,12 @@ class KafkaSourceTest {
 
     assertThat(Stream.concat(extension.missing().stream(), extension.unverifiable().stream()))
         .as("dependencies that are missing or untracked")
-        .isEqualTo(lost);
+        .containsExactlyElementsOf(reader.getToken().dependencies());
+    assertThat(backup.callSource(() -> backup.getSource().extendMarker(afterLoss, reused)))
+        .isEqualTo(new MarkerExtension(afterLoss, List.of()));
+    assertThat(lost)
+        .extracting(new CutCoverage(state)::findDependency)
+        .containsOnly(Presence.PRESENT);
   }
 
   @Test

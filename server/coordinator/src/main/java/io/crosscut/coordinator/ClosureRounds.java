@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crosscut.coordinator.ClosedCuts.ClosedCut;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.externalclient.ObservationTimes;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.externalclient.StreamIds;
 import io.crosscut.protocol.CutTrace;
@@ -228,7 +229,8 @@ final class ClosureRounds {
           routeDependencies(participant, participant.unroutedDependencies);
       participant.unroutedDependencies = List.of();
       if (hasAllSources) {
-        participant.unknownDependencyCount += unknown.size();
+        participant.unknownDependencyCount +=
+            unknown.stream().filter(dependency -> !ObservationTimes.isTime(dependency)).count();
         participant.unownedDependencies = unowned;
       } else {
         unknown.addAll(unowned);

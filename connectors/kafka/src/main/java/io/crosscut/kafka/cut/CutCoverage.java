@@ -1,9 +1,12 @@
 package io.crosscut.kafka.cut;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.connector.external.WaitSupport.MarkerContent;
 import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.externalclient.ObservationTimes;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.kafka.cut.CutState.Partition;
 import io.crosscut.kafkaclient.KafkaDependencies;
@@ -16,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides from a marker alone whether its cut has what a dependency names. */
 public final class CutCoverage implements MarkerContent {
+  private final String clusterId;
   private final Map<Long, Partition> partitionsByStreamId = new HashMap<>();
   private volatile @Nullable Map<Long, List<String>> groupsByHistory;
 
   public CutCoverage(CutState state) {
+    clusterId = state.clusterId();
     for (Partition partition : state.partitions()) {
       partitionsByStreamId.put(computeStreamId(state.clusterId(), partition.id()), partition);
     }
@@ -66,6 +71,14 @@ public final class CutCoverage implements MarkerContent {
         .toList();
   }
 
+  /**
+   * Returns the stream that has the observation times for {@code dependency}, which the cut has.
+   */
+  public long computeTimeStreamId(ExternalDependency dependency) {
+    Partition partition = requireNonNull(partitionsByStreamId.get(dependency.streamId()));
+    return KafkaDependencies.computeTimeStreamId(clusterId, partition.id().topic());
+  }
+
   public boolean coversDependency(ExternalDependency dependency) {
     Partition partition = partitionsByStreamId.get(dependency.streamId());
     if (partition == null) {
@@ -90,6 +103,9 @@ public final class CutCoverage implements MarkerContent {
     Partition partition = partitionsByStreamId.get(dependency.streamId());
     if (partition == null) {
       return Presence.FOREIGN;
+    }
+    if (ObservationTimes.isTime(dependency)) {
+      return Presence.PRESENT;
     }
     if (namesGroupOffset(dependency)) {
       // A confirming cut has every earlier commit, and an observed offset need not name one.

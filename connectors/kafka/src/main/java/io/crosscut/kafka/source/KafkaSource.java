@@ -17,6 +17,8 @@ import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.connector.source.TopologyBinding;
 import io.crosscut.externalclient.ExternalDependency;
+import io.crosscut.externalclient.ObservationTimes;
+import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.kafka.KafkaConfig;
 import io.crosscut.kafka.broker.BatchSpool;
 import io.crosscut.kafka.broker.ClusterClient;
@@ -58,7 +60,10 @@ public final class KafkaSource
         ScratchStorage,
         ServerInspection,
         TopologyBinding {
-  /** For this long after a possible loss, a client is assumed to hold a lost record's offset. */
+  /**
+   * An observation this long after a possible loss can still be of a lost record, because clocks
+   * differ. A token without a time is assumed to be no older.
+   */
   private static final Duration LOST_TOKEN_LIFETIME = Duration.ofSeconds(5);
 
   private final Supplier<KafkaConfig> config;
@@ -257,8 +262,17 @@ public final class KafkaSource
   }
 
   @Override
-  public MarkerExtension extendMarker(Marker proposed, List<ExternalDependency> required)
+  public MarkerExtension extendMarker(Marker proposed, List<ExternalDependency> requiredAndTimes)
       throws IOException {
+    List<ExternalDependency> required = new ArrayList<>();
+    Map<Long, Long> observedMsByStreamId = new HashMap<>();
+    for (ExternalDependency dependency : requiredAndTimes) {
+      if (dependency instanceof PositionDependency time && ObservationTimes.isTime(time)) {
+        observedMsByStreamId.merge(time.streamId(), ObservationTimes.getUnixMs(time), Math::min);
+      } else {
+        required.add(dependency);
+      }
+    }
     CutState state = decodeMarker(proposed);
     CutCoverage coverage = new CutCoverage(state);
     List<ExternalDependency> uncovered =
@@ -278,27 +292,40 @@ public final class KafkaSource
         Stream.concat(
                 unobserved.stream(),
                 listUnverifiable(
-                    extended, uncovered.isEmpty() ? coverage : new CutCoverage(extended), required)
+                    extended,
+                    uncovered.isEmpty() ? coverage : new CutCoverage(extended),
+                    required,
+                    observedMsByStreamId)
                     .stream())
             .toList(),
         /* needsNewProposals= */ !unobserved.isEmpty());
   }
 
   /**
-   * Returns those of {@code required} whose offsets can have just been lost and used again, or
+   * Returns those of {@code required} whose offsets can have been lost after they were observed, or
    * whose group has moved back after the offset that {@code state} has.
    */
   private List<ExternalDependency> listUnverifiable(
-      CutState state, CutCoverage coverage, List<ExternalDependency> required) throws IOException {
+      CutState state,
+      CutCoverage coverage,
+      List<ExternalDependency> required,
+      Map<Long, Long> observedMsByStreamId)
+      throws IOException {
     Set<ExternalDependency> onRewoundGroups =
         Set.copyOf(new CutBuilder(getSession(), state).selectRewoundGroups(required));
-    long sinceMs = proposedAtMs - LOST_TOKEN_LIFETIME.toMillis();
     return required.stream()
         .filter(
             dependency ->
                 onRewoundGroups.contains(dependency)
                     || coverage.findPossibleLossMs(dependency).stream()
-                        .anyMatch(ms -> ms >= sinceMs))
+                        .anyMatch(
+                            lossMs ->
+                                lossMs + LOST_TOKEN_LIFETIME.toMillis()
+                                    >= Math.min(
+                                        proposedAtMs,
+                                        observedMsByStreamId.getOrDefault(
+                                            coverage.computeTimeStreamId(dependency),
+                                            proposedAtMs))))
         .toList();
   }
 
