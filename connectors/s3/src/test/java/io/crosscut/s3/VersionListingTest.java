@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The snapshot and the detection of lost data rely on these properties of the server's listing. */
 class VersionListingTest {
@@ -70,14 +72,33 @@ class VersionListingTest {
     }
   }
 
-  /** MinIO does not support such keys, and lists only the shorter one. */
-  @Test
-  void objectThatAConflictingKeyHidesIsReportedAsLost() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void objectThatAnotherHidesStaysInTheCutsButALossIsStillFound(boolean isOld) throws Exception {
     try (TestBucket bucket = new TestBucket()) {
-      bucket.putText(bucket.plainClient, "a/b", "1");
+      if (isOld) {
+        bucket.maxUploadS = 2;
+      }
+      bucket.putText(bucket.plainClient, "a/b/c", "1");
+      ItemDependency other = bucket.putText(bucket.plainClient, "other/b", "1");
+      long writtenSecond = System.currentTimeMillis() / 1000;
       TestBackup backup = TestBackup.seedBucket(bucket);
-      bucket.putText(bucket.plainClient, "a", "2");
+      TestBucket.waitUntil(
+          () -> {
+            backup.cutAllItems();
+            return !isOld || S3Position.fromMarker(backup.marker).listedSecond() > writtenSecond;
+          });
 
+      bucket.putText(bucket.plainClient, "a", "2");
+      backup.cutAllItems();
+      bucket.journalWrite(bucket.putText(bucket.plainClient, "a/d", "3"), 1);
+      backup.cutJournal();
+      bucket.putText(bucket.plainClient, "newest", "4");
+      backup.cutAllItems();
+      backup.cutAllItems();
+
+      assertThat(backup.getTexts()).containsOnlyKeys("a", "a/b/c", "a/d", "other/b", "newest");
+      bucket.deleteVersion(other);
       assertThatThrownBy(backup::cutAllItems).isInstanceOf(SourceDivergedException.class);
     }
   }

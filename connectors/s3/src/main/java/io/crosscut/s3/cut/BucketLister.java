@@ -43,6 +43,7 @@ final class BucketLister implements AutoCloseable {
   private final SourceConnection connection;
   private final VersionIndex index;
   private final UnversionedWrites unversionedWrites;
+  private final HiddenVersions hiddenVersions;
   private final BlockingQueue<Event> events = new ArrayBlockingQueue<>(MAX_QUEUED_EVENT_COUNT);
   private final Semaphore passRequests = new Semaphore(0);
   private final Semaphore passCommits = new Semaphore(0);
@@ -66,6 +67,7 @@ final class BucketLister implements AutoCloseable {
     this.unversionedWrites = unversionedWrites;
     this.connection = connection;
     this.index = index;
+    hiddenVersions = new HiddenVersions(connection.bucket(), index);
     endedEpoch = epoch;
     thread =
         Thread.ofPlatform()
@@ -195,6 +197,7 @@ final class BucketLister implements AutoCloseable {
             previous.listedSecond(),
             repeatUntilSuccess(connection::readServerSecond) - connection.config().getMaxUploadS());
     UnseenVersions unseenVersions = index.copyVersions();
+    hiddenVersions.startListing();
     StateDigest previousState = new StateDigest(previous.listedSecond());
     StateDigest state = new StateDigest(listedSecond);
     ObjectVersion newestVersion = null;
@@ -218,7 +221,7 @@ final class BucketLister implements AutoCloseable {
         }
         unseenVersions.recordListed(version);
         previousState.addVersion(version);
-        state.addVersion(version);
+        hiddenVersions.recordListed(version.key(), state.addVersion(version));
         // A delete marker that hides nothing can expire at once, and so proves no loss.
         if (!version.isDeleteMarker()) {
           newestVersion = ObjectVersion.selectNewer(newestVersion, version);
@@ -234,10 +237,13 @@ final class BucketLister implements AutoCloseable {
                 .minusNanos(System.nanoTime() - startNanos));
       }
     }
-    long lostCount = unseenVersions.countLost();
+    long lostCount = repeatUntilSuccess(() -> hiddenVersions.countLost(unseenVersions));
     if (lostCount > 0) {
       throw describeDivergence(
           previous, "has lost %d recent versions that the backup has".formatted(lostCount), "");
+    }
+    if (previous.digest() != 0 && previous.digest() != previousState.getDigest()) {
+      previousState.addParts(repeatUntilSuccess(hiddenVersions::computeHiddenDigest));
     }
     if (previous.digest() != 0 && previous.digest() != previousState.getDigest()) {
       throw describeDivergence(
@@ -246,6 +252,7 @@ final class BucketLister implements AutoCloseable {
               + Instant.ofEpochSecond(previous.listedSecond()),
           " an upload took longer than max_upload_s,");
     }
+    hiddenVersions.finishListing();
     return new PassCompleted(
         passNumber, new Listing(listedSecond, state.getDigest(), epoch), newestVersion);
   }

@@ -5,6 +5,7 @@ import io.crosscut.s3.bucket.VersionListing;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,25 +25,32 @@ final class HiddenKeys {
   }
 
   boolean isHidden(String key) throws IOException {
+    String hidingKey = findHidingKey(key);
+    if (hidingKey != null) {
+      LOGGER.error(
+          "cannot back up '{}' in bucket '{}': the server lists no key below the object '{}'",
+          key,
+          bucket.getName(),
+          hidingKey);
+    }
+    return hidingKey != null;
+  }
+
+  @Nullable String findHidingKey(String key) throws IOException {
     for (int end = key.indexOf('/', 1); end > 0; end = key.indexOf('/', end + 1)) {
       String prefix = key.substring(0, end);
       if (listedPrefixes.contains(prefix)) {
         continue;
       }
       if (bucket.hasVersion(prefix, null) && isListingEmpty(prefix + "/")) {
-        LOGGER.error(
-            "cannot back up '{}' in bucket '{}': the server lists no key below the object '{}'",
-            key,
-            bucket.getName(),
-            prefix);
-        return true;
+        return prefix;
       }
       if (listedPrefixes.size() >= MAX_CACHED_PREFIX_COUNT) {
         clearCache();
       }
       listedPrefixes.add(prefix);
     }
-    return false;
+    return null;
   }
 
   /** Call it whenever more versions count as listed, because one of them can hide others. */

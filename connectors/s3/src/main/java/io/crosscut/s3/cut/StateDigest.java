@@ -17,13 +17,22 @@ final class StateDigest {
     this.endSecond = endSecond;
   }
 
-  void addVersion(ObjectVersion version) {
+  /** Returns what {@code version} adds to the sum. */
+  long addVersion(ObjectVersion version) {
+    long part = 0;
     if (version.modifiedSecond() < endSecond && !version.key().equals(lastSelectedKey)) {
       lastSelectedKey = version.key();
       if (!version.isDeleteMarker()) {
-        sum += Hashes.extendChain(version.computeFingerprint(), version.modifiedSecond());
+        part = Hashes.extendChain(version.computeFingerprint(), version.modifiedSecond());
       }
     }
+    sum += part;
+    return part;
+  }
+
+  /** Adds results of {@link #addVersion} from another listing with this {@code endSecond}. */
+  void addParts(long parts) {
+    sum += parts;
   }
 
   /** Never returns 0, which stands for an unknown digest. */

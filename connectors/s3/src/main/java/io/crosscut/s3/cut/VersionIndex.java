@@ -11,9 +11,12 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 
@@ -33,6 +36,7 @@ public final class VersionIndex {
   /** A deletion's record, with a listing's copy, takes the memory of that many objects. */
   private static final int DELETION_WEIGHT = 12;
 
+  private static final int MAX_NESTED_COUNT = 50_000;
   private static final int MAX_RECENT_COUNT = 90_000;
 
   /** The sorted fingerprints of each second's objects. An array is never modified. */
@@ -46,6 +50,10 @@ public final class VersionIndex {
 
   private LongSet previousFingerprints = new LongOpenHashSet();
   private final Long2ObjectMap<Deletion> deletionsByFingerprint = new Long2ObjectOpenHashMap<>();
+
+  /** The last additions with a slash in their key, which {@link HiddenVersions} needs by name. */
+  private final SequencedSet<ObjectVersion> nestedVersions = new LinkedHashSet<>();
+
   private final int maxVersionCount;
   private long objectCount;
   private long listedSecond;
@@ -66,6 +74,9 @@ public final class VersionIndex {
     long second = version.modifiedSecond();
     if (second < listedSecond || containsFingerprint(fingerprint, second)) {
       return;
+    }
+    if (version.key().indexOf('/') >= 0) {
+      retainName(version);
     }
     if (version.isDeleteMarker()) {
       deletionsByFingerprint.put(fingerprint, Deletion.fromMarker(version));
@@ -92,6 +103,17 @@ public final class VersionIndex {
 
   synchronized boolean containsVersion(ObjectVersion version) {
     return containsFingerprint(version.computeFingerprint(), version.modifiedSecond());
+  }
+
+  synchronized void retainName(ObjectVersion version) {
+    nestedVersions.addLast(version);
+    if (nestedVersions.size() > MAX_NESTED_COUNT) {
+      nestedVersions.removeFirst();
+    }
+  }
+
+  synchronized List<ObjectVersion> listNestedVersions() {
+    return List.copyOf(nestedVersions);
   }
 
   synchronized boolean isListed(long modifiedSecond) {
