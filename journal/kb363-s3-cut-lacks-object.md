@@ -9,4 +9,4 @@
 The second check has the resolution of `LastModified`: it misses an old disk that has the cut's newest version, but lacks another of the same second.
 
 MinIO's source confirms the last case (`WalkDir` in `cmd/metacache-walk.go`, January 2025). A walk does not descend into a directory that is an object, and one that starts in such a directory ends at once,
-whatever its prefix or marker. If the backup already has `a/b` when `a` appears, the source diverges, with a message that names this cause. That stays: no later write below `a/` could be listed, and the stop is the only sign of it.
+whatever its prefix or marker. If the backup already has `a/b` when `a` appears, the source diverged, until [KB1001](kb1001-hidden-keys.md) was fixed.

@@ -94,10 +94,10 @@ class _ClientHooks:
             token = DependencyToken(recorder.start_write().token.dependencies, False)
             params["Metadata"] = _add_token(request, token)
         elif model.name == "PutObject":
-            params["Metadata"] = _add_token(request, recorder.start_write().token)
+            params["Metadata"] = _add_token(request, recorder.create_put_token())
             if _METADATA_KEY not in params["Metadata"]:
-                recorder.record_intent(keys)
-                params["Metadata"] = _add_token(request, recorder.start_write().token)
+                intent = recorder.record_intent(keys)
+                params["Metadata"] = _add_token(request, recorder.create_put_token(intent))
         elif keys:
             if "CopySource" in request:
                 params["CopySource"] = self._pin_copy_source(request)

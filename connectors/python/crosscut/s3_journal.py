@@ -1,6 +1,7 @@
 """A bucket's journal topic. docs/reference/s3.md specifies its entries."""
 
 import logging
+import secrets
 import threading
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
@@ -135,9 +136,21 @@ class DependencyRecorder:
             WriteDestination(journal_id, lambda dependency: dependency.stream_id in stream_ids)
         )
 
-    def record_intent(self, keys: Sequence[str]) -> None:
+    def create_put_token(self, intent: Position | None = None) -> DependencyToken:
+        """Return a unique token, so that a later version with it is known to have inherited it.
+
+        The nonce is the history of the journal's position 0, which every cut has. What other
+        threads have added to the context since ``intent`` does not precede the put.
+        """
+        token = DependencyToken.create_token([intent]) if intent else self.start_write().token
+        nonce = Position(
+            compute_stream_id("s3-journal", self.bucket), 1 << 34 | secrets.randbits(34), 0
+        )
+        return DependencyToken.create_token((*token.dependencies, nonce), token.is_complete)
+
+    def record_intent(self, keys: Sequence[str]) -> Position | None:
         """Journal the token of a write that cannot carry it."""
-        self.journal.await_position(self._publish_token(EntryKind.INTENT, keys))
+        return self.journal.await_position(self._publish_token(EntryKind.INTENT, keys))
 
     def record_writes(self, versions: Sequence[Version]) -> None:
         """Journal acknowledged writes without waiting. Until then the context names them."""

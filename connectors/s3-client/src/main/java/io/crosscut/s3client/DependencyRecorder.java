@@ -20,7 +20,8 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
   /** Returns the metadata of a single-request upload, with the context's token. */
   Map<String, String> addToken(String key, Map<String, String> metadata) {
     Map<String, String> result =
-        MetadataToken.addToken(names.bucket(), key, metadata, startWrite().getToken());
+        MetadataToken.addToken(
+            names.bucket(), key, metadata, MetadataToken.addNonce(names, startWrite().getToken()));
     if (result.containsKey(MetadataToken.METADATA_KEY)) {
       return result;
     }
@@ -28,7 +29,10 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
     // What other threads have added to the context since the intent does not precede this upload.
     return journal.awaitAcknowledgement(intent)
         ? MetadataToken.addToken(
-            names.bucket(), key, metadata, DependencyToken.createToken(List.of(intent.join())))
+            names.bucket(),
+            key,
+            metadata,
+            MetadataToken.addNonce(names, DependencyToken.createToken(List.of(intent.join()))))
         : result;
   }
 

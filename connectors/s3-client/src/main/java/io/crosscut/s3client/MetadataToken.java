@@ -3,11 +3,16 @@ package io.crosscut.s3client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.InvalidDependencyTokenException;
+import io.crosscut.externalclient.ObservationTimes;
+import io.crosscut.externalclient.PositionDependency;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 
 /**
@@ -44,6 +49,27 @@ public final class MetadataToken {
       }
     }
     return UNKNOWN;
+  }
+
+  /** Returns whether {@code token} is a result of {@link #addNonce}. */
+  public static boolean hasNonce(BucketNames names, DependencyToken token) {
+    return token.dependencies().stream()
+        .anyMatch(
+            dependency ->
+                dependency instanceof PositionDependency position
+                    && position.streamId() == names.journalStreamId()
+                    && position.history() > ObservationTimes.HISTORY);
+  }
+
+  /**
+   * Makes the token of a put unique, so that a later version with the same one is known to have
+   * inherited it. The nonce is the history of the journal's position 0, which every cut has.
+   */
+  static DependencyToken addNonce(BucketNames names, DependencyToken token) {
+    List<ExternalDependency> dependencies = new ArrayList<>(token.dependencies());
+    long nonce = ThreadLocalRandom.current().nextLong(ObservationTimes.HISTORY + 1, 1L << 35);
+    dependencies.add(new PositionDependency(names.journalStreamId(), nonce, 0));
+    return new DependencyToken(dependencies, token.isComplete());
   }
 
   /** Returns a copy of {@code metadata} that has no token. */

@@ -6,10 +6,14 @@ import static io.crosscut.s3.TestBucket.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.connector.source.Marker;
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.s3client.JournalEntry;
 import io.crosscut.s3client.MetadataToken;
 import io.crosscut.s3client.S3Tracker;
 import io.crosscut.s3client.TestTrackers;
@@ -363,6 +367,72 @@ class S3TrackerTest {
   }
 
   @Test
+  void rewriteWithoutTheWrapperIsUntrackedDespiteItsKeysToken() throws Exception {
+    DependencyContext context = createContext(1);
+    runInContext(context, () -> bucket.putText(client, key, "new"));
+    waitUntil(() -> isCompacted(context));
+    backup.cutJournal();
+    Map<String, String> metadata =
+        bucket.plainClient.headObject(r -> r.bucket(bucket.name).key(key)).metadata();
+    bucket.putText(bucket.plainClient, key, "between");
+    backup.cutAllItems();
+
+    bucket.plainClient.putObject(
+        r -> r.bucket(bucket.name).key(key).metadata(metadata), RequestBody.fromString("newer"));
+    backup.cutAllItems();
+
+    assertThat(backup.getTexts()).containsEntry(key, "newer");
+    assertThat(backup.untrackedCount).isOne();
+  }
+
+  @Test
+  void unjournaledPutsWithEqualDependenciesAreTracked() throws Exception {
+    try (PortReservation ports = new PortReservation();
+        S3Tracker cutOff = openCutOffTracker(ports)) {
+      S3Client cutOffClient = bucket.openTrackedClient(cutOff);
+      for (String text : List.of("first", "second")) {
+        runInContext(createContext(1), () -> bucket.putText(cutOffClient, key, text));
+      }
+    }
+
+    backup.cutAllItems();
+
+    assertThat(backup.getTexts()).containsEntry(key, "second");
+    assertThat(backup.untrackedCount).isZero();
+  }
+
+  /** The journal and the bucket are as they would be if the version were that of the intent. */
+  @Test
+  @KnownBug(ids = "KB1006", failure = "untracked writes")
+  void versionThatRacesWithAnIntentIsUntracked() throws Exception {
+    ItemDependency deletion = bucket.deleteKey(bucket.plainClient, key);
+    Marker proposed = backup.proposeMarker();
+    bucket.publishRecord(
+        new JournalEntry(JournalEntry.Kind.INTENT, DependencyToken.EMPTY, List.of(key))
+            .encodeEntry());
+
+    backup.saveCut(proposed, List.of(deletion));
+
+    assertThat(backup.untrackedCount).as("untracked writes").isOne();
+  }
+
+  /** A delete marker has no metadata, and the wrapper neither waits nor writes other objects. */
+  @Test
+  @KnownBug(ids = "KB1017", failure = "dependencies of the deletion")
+  void deletionWithoutKafkaHasItsDependencies() throws Exception {
+    try (PortReservation ports = new PortReservation();
+        S3Tracker cutOff = openCutOffTracker(ports)) {
+      S3Client cutOffClient = bucket.openTrackedClient(cutOff);
+      runInContext(createContext(1), () -> bucket.deleteKey(cutOffClient, key));
+    }
+
+    backup.cutAllItems();
+
+    assertThat(backup.getTexts()).doesNotContainKey(key);
+    assertThat(backup.dependencies).as("dependencies of the deletion").contains(createRow(1));
+  }
+
+  @Test
   void applicationSeesOnlyItsOwnMetadata() {
     client.putObject(
         r -> r.bucket(bucket.name).key(key).metadata(Map.of("owner", "ann")), RequestBody.empty());
@@ -418,6 +488,11 @@ class S3TrackerTest {
     assertThat(backup.getTexts()).containsEntry(key, "new").doesNotContainKey(key + ".source");
     assertThat(backup.dependencies).contains(createRow(1));
     assertThat(backup.untrackedCount).isOne();
+  }
+
+  private S3Tracker openCutOffTracker(PortReservation ports) throws IOException {
+    return new S3Tracker(
+        Map.of("bootstrap.servers", ports.allocateAddress().toString()), Set.of(bucket.name));
   }
 
   private void assertCutHas(Write write) throws IOException {

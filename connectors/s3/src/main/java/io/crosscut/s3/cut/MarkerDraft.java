@@ -20,6 +20,7 @@ import io.crosscut.s3client.JournalEntry.Kind;
 import io.crosscut.s3client.VersionReference;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -200,7 +201,7 @@ final class MarkerDraft {
           .forEach(versionId -> foundVersions.add(new VersionName(request.key(), versionId)));
     }
     if (!metadataTokens.isEmpty()) {
-      addUnjournaledTokens(metadataTokens, journal, journalOffset);
+      addUnjournaledTokens(bucket, metadataTokens, journal, journalOffset);
     }
   }
 
@@ -295,7 +296,10 @@ final class MarkerDraft {
    * Only its token is taken: the journal before it would pull in newer versions.
    */
   private void addUnjournaledTokens(
-      Map<ObjectVersion, DependencyToken> metadataTokens, Journal journal, long startOffset)
+      Bucket bucket,
+      Map<ObjectVersion, DependencyToken> metadataTokens,
+      Journal journal,
+      long startOffset)
       throws IOException {
     Map<VersionName, DependencyToken> writeTokens = new HashMap<>();
     Map<String, List<DependencyToken>> intentTokens = new HashMap<>();
@@ -308,6 +312,7 @@ final class MarkerDraft {
               collectTokens(entry, writeTokens, intentTokens);
               return true;
             });
+    List<Map.Entry<ObjectVersion, DependencyToken>> unconfirmedPuts = new ArrayList<>();
     metadataTokens.forEach(
         (version, metadataToken) -> {
           DependencyToken writeToken =
@@ -324,7 +329,16 @@ final class MarkerDraft {
                   ? metadataToken.isComplete()
                   : intents.stream().allMatch(DependencyToken::isComplete);
           untrackedCount += isTracked ? 0 : 1;
+          if (isTracked && intents.isEmpty()) {
+            unconfirmedPuts.add(Map.entry(version, metadataToken));
+          }
         });
+    untrackedCount +=
+        Collections.frequency(
+            ParallelCalls.mapInParallel(
+                unconfirmedPuts,
+                put -> InheritedTokens.isInherited(bucket, names, put.getKey(), put.getValue())),
+            true);
   }
 
   private static void collectTokens(
