@@ -73,10 +73,11 @@ class Measurements:
         if self.cuts:
             self.print_windows()
             self.print_stages()
+            self.print_closures()
         self.print_resources()
         warnings = Counter(f"{get_role(node)}: {re.sub(r'[0-9]+', 'N', line)[:220]}" for result in self.results_by_host.values()
-                           for node, lines in result["warnings"].items() for line in lines if "EXISTING_DATA" not in line)
-        for line, count in warnings.most_common(6):
+                           for node, lines in result["warnings"].items() for line in lines if not re.search("EXISTING_DATA|the backup is", line))
+        for line, count in warnings.most_common(8):
             print(f"log, {count} times: {line}")
         print("exited:", [name for result in self.results_by_host.values() for name in result["exited"]], flush=True)
 
@@ -112,9 +113,29 @@ class Measurements:
             sources = [source for other, source in self.events if other == stage]
             delays = [sorted((self.find_stage_time(stage, source, epoch) - self.end_times[epoch], source) for source in sources) for epoch in epochs]
             columns = [[row[min(len(row) - 1, int(fraction * len(row)))][0] for row in delays] for fraction in (0, 0.5, 0.9, 1)]
-            rows.append((get_percentile(columns[-1], 0.5), f"{stage}: {' | '.join(map(format_percentiles, columns))} |"
-                         f" {dict(Counter(get_role(row[-1][1]) for row in delays).most_common())}"))
+            text = format_percentiles(columns[0]) if stage in ("STARTED", "OBSERVED", "CLOSED", "SAVED") else (
+                f"{' | '.join(map(format_percentiles, columns))} | {dict(Counter(get_role(row[-1][1]) for row in delays).most_common())}")
+            rows.append((get_percentile(columns[-1], 0.5), f"{stage}: {text}"))
         print(*(text for _, text in sorted(rows)), sep="\n")
+
+    def print_closures(self) -> None:
+        """Attributes the time before each reply of a closure, since the previous reply, to the replying source."""
+        replies_by_epoch: dict[int, list[tuple[float, str]]] = defaultdict(list)
+        for (stage, source), events_by_node in self.events.items():
+            for epoch, time_ms in (event for events in events_by_node.values() for event in events):
+                if stage == "REPLIED" and 0 <= time_ms < self.duration_ms:
+                    replies_by_epoch[epoch].append((time_ms, source))
+        waits_by_role: dict[str, list[float]] = defaultdict(list)
+        for epoch, replies in replies_by_epoch.items():
+            previous_ms = self.find_stage_time("OBSERVED", "queue", epoch)
+            waits: dict[str, float] = defaultdict(float)
+            for time_ms, source in sorted(replies):
+                waits[get_role(source)] += time_ms - previous_ms
+                previous_ms = time_ms
+            for role, wait_ms in waits.items():
+                waits_by_role[role].append(wait_ms)
+        print(f"closures: {len(replies_by_epoch)}; replies", format_percentiles([len(replies) for replies in replies_by_epoch.values()]),
+              "; ms of waiting for", {role: format_percentiles(waits) for role, waits in waits_by_role.items()})
 
     def print_resources(self) -> None:
         rates: dict[str, Counter[str]] = defaultdict(Counter)

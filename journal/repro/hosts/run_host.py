@@ -52,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument(f"--{role}-hosts", type=lambda text: text.split(","), help="default: --host")
     parser.add_argument("--installation", type=Path, required=True, help="has ./crosscut and lib/")
     parser.add_argument("--directory", type=Path, required=True, help="for the data; created and deleted")
+    parser.add_argument("--s3-directory", type=Path, help="the same for MinIO's data; default: within --directory")
     parser.add_argument("--output", type=Path, required=True, help="for the logs")
     parser.add_argument("--base-port", type=int, default=12000, help="the first of 800 ports")
     parser.add_argument("--shard-count", type=int, default=40)
@@ -75,6 +76,7 @@ def parse_arguments() -> argparse.Namespace:
     for name, value in vars(arguments).items():
         if name.endswith("_hosts") and value is None:
             setattr(arguments, name, [arguments.host])
+    arguments.s3_directory = arguments.s3_directory or arguments.directory / "s3"
     return arguments
 
 
@@ -232,7 +234,7 @@ class HostRun:
 
     def start_minio(self, prefix: str, index: int) -> dict[str, str]:
         name, port = f"{prefix}minio-{index}", self.get_port(prefix + "minio", index)
-        self.start_process(name, ["minio", "server", "--quiet", f"--address={self.host}:{port}", self.directory / name], env={
+        self.start_process(name, ["minio", "server", "--quiet", f"--address={self.host}:{port}", self.options.s3_directory / name], env={
             "PATH": os.environ["PATH"], "HOME": str(self.directory), "MINIO_ROOT_USER": "root", "MINIO_ROOT_PASSWORD": self.settings["secret_key"],
             "MINIO_BROWSER": "off", "MINIO_UPDATE": "off", "MINIO_CALLHOME_ENABLE": "off", "MINIO_CI_CD": "on", "AWS_EC2_METADATA_DISABLED": "true"})
         buckets = {f"{prefix}receipts{index}": f"http://{self.host}:{port}"}
@@ -338,6 +340,11 @@ class HostRun:
         return resource_usage.read_counters({name: child.pid for name, child in self.children.items()},
                                             {self.get_port(kind, index): kind for kind, count in kinds.items() for index in range(count)})
 
+    def read_pauses(self) -> dict[str, dict[str, float]]:
+        """Returns the duration in ms of each line of each node's garbage collection log."""
+        return {name: {match[0]: float(match[1]) for match in re.finditer(r".*Pause.* ([\d.]+)ms", (self.directory / f"{name}.gc").read_text())}
+                for name in self.nodes if name in self.children}
+
     def run_load(self) -> Json:
         """Returns this host's measurements."""
         options = self.options
@@ -361,12 +368,14 @@ class HostRun:
             threading.Thread(target=self.inject_fault, args=(fault, start_ns, faults), daemon=True).start()
         sleep_until(start_ns)
         first_counters = self.read_counters()
+        first_pauses = self.read_pauses()
         for second in range(options.duration_s):
             sleep_until(start_ns + (second + 0.3) * 1e9)
             if self.is_reporter and options.mode == "backup" and second % 5 == 4:
                 (options.output / f"status-{second}.json").write_text(json.dumps(self.read_dashboard()["status"]))
         sleep_until(start_ns + options.duration_s * 1e9)
-        result: Json = {"counters": self.read_counters() - first_counters, "faults": faults, "start_ns": start_ns, "core_count": resource_usage.count_cores()}
+        result: Json = {"counters": self.read_counters() - first_counters, "faults": faults, "start_ns": start_ns,
+                        "pauses_ms": {name: [pause for line, pause in pauses.items() if line not in first_pauses[name]] for name, pauses in self.read_pauses().items()}}
         if self.is_reporter and options.mode == "backup":
             result["dashboard"] = self.read_dashboard(options.duration_s)
         if load:
@@ -387,7 +396,6 @@ class HostRun:
         logs = {name: (self.directory / f"{name}.log").read_text(errors="replace") for name in self.children if name in self.nodes}
         result.update(clocks=[*clocks, self.store.measure_clock()], exited=[name for name, child in self.children.items() if child.poll() is not None],
                       traces={name: re.findall(r"CutTrace - (\w+) cut (\d+) at (-?\d+) ns of '(.*)'", text) for name, text in logs.items()},
-                      pauses_ms={name: [float(pause) for pause in re.findall(r"Pause.* ([\d.]+)ms", (self.directory / f"{name}.gc").read_text())] for name in logs},
                       warnings={name: re.findall(r"(?:WARN|ERROR|OutOfMemory).*", text) for name, text in logs.items()})
         return result
 
@@ -416,7 +424,7 @@ class HostRun:
         else:
             lines = self.run_tool("scan-kafka", kafka=brokers[0]) if brokers else self.run_tool("scan-s3", buckets=buckets)
         self.stop_processes("restored-")
-        for path in self.directory.glob("restored-*/"):
+        for path in [*self.directory.glob("restored-*/"), *self.options.s3_directory.glob("restored-*/")]:
             shutil.rmtree(path)
         return f"restored {kind} {restore['bytes'] / 1e6:.0f} MB in {restore['duration_s']:.0f} s\n{lines}"
 
@@ -457,7 +465,8 @@ class HostRun:
         for log_file in self.directory.glob("*.log"):
             lines = [line for line in log_file.read_text(errors="replace").splitlines(True) if "CutTrace" not in line]
             (self.options.output / log_file.name).write_text("".join(lines)[-40000:])
-        shutil.rmtree(self.directory, ignore_errors=True)
+        for directory in (self.options.s3_directory, self.directory):
+            shutil.rmtree(directory, ignore_errors=True)
 
 
 def main() -> None:
@@ -470,6 +479,7 @@ def main() -> None:
                 # Fails if another program listens there, before any client of this test connects to it.
                 probe.bind((address, port))
     options.directory.mkdir(parents=True)
+    options.s3_directory.mkdir(parents=True)
     options.output.mkdir(parents=True, exist_ok=True)
     for signal_number in (signal.SIGTERM, signal.SIGALRM):
         signal.signal(signal_number, lambda number, _: sys.exit(f"stopped by signal {number}"))
