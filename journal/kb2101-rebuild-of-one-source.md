@@ -12,7 +12,7 @@
 
 **Test.** `SourceRebuildTest.unusedEarlierRebuildIsNotTakenForTheNewestData`.
 
-**Remainder.** An operator can start the stale directory without the command. Its agent then accepts the loss, as for `--cut`, with an alert and flagged cuts.
+**Remainder.** An operator can start the stale directory without the command. Its agent then accepts the loss, as for `--cut`, with an alert and flagged cuts. [A later fix](kb2362-late-commit-after-a-rebuild.md) has ended that.
 
 ## KB2102
 
@@ -25,7 +25,7 @@ Exempting diverged sources keeps two lost databases from waiting for each other.
 
 **Test.** `SourceRebuildTest.transferThatAStoppedDatabaseHasCommittedIsCompleted`.
 
-**Cost.** Such a rebuild needs the coordinators and the other databases' agents. **Remainder, from reading.** A reseed of the other database in between hides the commit.
+**Cost.** Such a rebuild needs the coordinators and the other databases' agents. **Remainder, from reading.** A reseed of the other database in between hides the commit; see [KB2362](kb2362-late-commit-after-a-rebuild.md).
 
 ## KB2103
 

@@ -33,6 +33,14 @@ public final class TransactionDriver {
   private record Decision(
       boolean isCommitted, WriteResult record, HybridTimestamp requestTimestamp) {}
 
+  /** What one shard has of a transaction. */
+  public enum ShardState {
+    /** The shard has resolved its prepare, or has never had one. */
+    ABSENT,
+    DECIDED,
+    PREPARED
+  }
+
   private static final int MAX_ATTEMPTS = 10;
   private static final int LEASE_FACTOR = 3;
 
@@ -55,6 +63,22 @@ public final class TransactionDriver {
       UUID transactionId, int decisionShard, List<Integer> otherShards) {
     return resolvePrepares(transactionId, otherShards, true, null)
         .thenCompose(resolved -> deleteDecision(transactionId, decisionShard));
+  }
+
+  /** See {@link Operation#FENCE_PREPARE}. */
+  public CompletableFuture<ShardState> fencePrepare(UUID transactionId, String stream) {
+    return transport.sendRequest(
+        Operation.FENCE_PREPARE,
+        stream,
+        arguments -> arguments.writeUuid(transactionId),
+        reply -> {
+          long unusedPosition = reply.readLong();
+          long result = reply.readLong();
+          if (result == 0) {
+            return ShardState.ABSENT;
+          }
+          return result == 1 ? ShardState.DECIDED : ShardState.PREPARED;
+        });
   }
 
   CompletableFuture<WriteResult> insertRows(List<Row> rows) {
@@ -149,7 +173,10 @@ public final class TransactionDriver {
             });
   }
 
-  /** Never fails: the decision is durable, and its shard repeats any step that is lost here. */
+  /**
+   * The decision is durable, and its shard repeats any step that is lost here. So this fails only
+   * if a rebuild of that shard has fenced a prepare.
+   */
   private CompletableFuture<Void> commitTransaction(
       UUID id, int decisionShard, List<Integer> otherShards, HybridTimestamp lockTimestamp) {
     return resolvePrepares(id, otherShards, true, lockTimestamp)
@@ -157,7 +184,17 @@ public final class TransactionDriver {
             () -> {
               CompletableFuture<Void> unused = deleteDecision(id, decisionShard);
             })
-        .exceptionally(failure -> null);
+        .exceptionally(
+            failure -> {
+              if (failure.getCause() instanceof StandinException refusal
+                  && refusal.getCode() == StandinException.Code.CONFLICT) {
+                throw new StandinException(
+                    StandinException.Code.UNAVAILABLE,
+                    "the decision shard of the transfer was rebuilt, and may have lost its commit;"
+                        + " read a row before you repeat it");
+              }
+              return null;
+            });
   }
 
   /**

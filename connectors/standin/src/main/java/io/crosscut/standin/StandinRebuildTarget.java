@@ -207,7 +207,7 @@ final class StandinRebuildTarget implements RestoreTarget {
     RestoredStore restored = openSource(request.source());
     ServiceDirectory services = ServiceDirectories.fromConfig(config);
     RebuildResolver.resolveTransactions(
-        restored.getStore(), request.source().streams(), services.getShardStreams(), laterRecords);
+        restored.getStore(), request.source().streams(), services, laterRecords);
     // The backup has no session results, and clients know positions of the lost log only.
     new SessionStore(restored.getStore()).raiseExpiredPosition(Long.MAX_VALUE);
     restored.getStore().getWriter().writeBatch();

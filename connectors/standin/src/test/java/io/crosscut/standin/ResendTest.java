@@ -111,8 +111,8 @@ final class ResendTest {
         new StandinRebuildTarget(
             new SystemDisk(),
             new RebuildSupport.Request(
-                cluster.config, source, directory, new RebuildOrigin(1, 1, 1, 1)),
-            (_, _) -> {})) {
+                cluster.config, source, directory, new RebuildOrigin(1, 1, 1, 1, 1)),
+            new StubLaterRecords(List.of(), Duration.ZERO))) {
       target.completeRestore(cluster.config);
     }
     cluster.startServers(SERVER);

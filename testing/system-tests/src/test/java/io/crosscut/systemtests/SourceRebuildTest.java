@@ -13,12 +13,15 @@ import io.crosscut.bench.local.HostCounts;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Role;
 import io.crosscut.platform.system.PortReservation;
+import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
+import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.simulation.ConfigTrees;
 import io.crosscut.standin.ServiceDirectories;
 import io.crosscut.standin.StandinConfig;
+import io.crosscut.standin.StandinServer;
 import io.crosscut.standinclient.StandinClient;
 import io.crosscut.systemtests.CrosscutProcess.Result;
 import java.io.IOException;
@@ -89,9 +92,21 @@ class SourceRebuildTest extends OperatorTestBase {
 
     assertThat(refusal.exitCode()).isEqualTo(2);
     assertThat(refusal.errorOutput()).contains("has an earlier rebuild");
+    cluster.startNodes(host);
+    try (CatalogClient catalog = new CatalogClient(cluster.getConfig())) {
+      waitUntil("the divergence is committed", () -> !getHistory(catalog).breaks().isEmpty());
+      // The agent would accept the rebuild within one of its intervals of 100 ms.
+      Thread.sleep(1000);
+      assertThat(getHistory(catalog).state()).isEqualTo(SourceHistory.State.DIVERGED);
+    }
+    cluster.killNodes(host);
     new SystemDisk().deleteRecursively(dataDirectory);
     rebuildDatabase("3m").requireSuccess();
     assertThat(CrosscutProcess.runDump(directory, dataDirectory)).contains("confirmed-later");
+  }
+
+  private static SourceHistory getHistory(CatalogClient catalog) throws IOException {
+    return catalog.getTopology().findSource(1, SOURCE).orElseThrow();
   }
 
   @Test
@@ -176,6 +191,40 @@ class SourceRebuildTest extends OperatorTestBase {
 
   @Test
   void transferThatAStoppedDatabaseHasCommittedIsCompleted() throws Exception {
+    Path dataDirectory = loseDatabaseBeforeCommitIsShipped();
+
+    Result refusal = rebuildDatabase("1s");
+
+    assertThat(refusal.exitCode()).isEqualTo(1);
+    assertThat(refusal.errorOutput()).contains("[database-1] may have committed");
+    cluster.startNodes(listNodesNamed("agent-database-1"));
+    rebuildDatabase("3m").requireSuccess();
+    assertThat(CrosscutProcess.runDump(directory, dataDirectory)).contains("transfer/0");
+  }
+
+  @Test
+  void transferWhoseCommitASeedingMayHaveReplacedIsAbortedOnlyOnRequest() throws Exception {
+    loseDatabaseBeforeCommitIsShipped();
+    List<LocalNode> otherAgent = listNodesNamed("agent-database-1");
+    new SystemDisk().deleteRecursively(otherAgent.getFirst().dataDirectory());
+    cluster.killNodes(listNodesNamed("database-1"));
+    // Closing the server flushes its store, which puts the commit into the snapshot.
+    StandinServer.start(cluster.getConfig(), "database-1", new SystemClock(), new SystemDisk())
+        .close();
+    cluster.startNodes(listNodesNamed("database-1", "agent-database-1"));
+
+    Result refusal = rebuildDatabase("3m");
+
+    assertThat(refusal.exitCode()).as(refusal.errorOutput()).isEqualTo(2);
+    assertThat(refusal.errorOutput()).contains("[transfer/0]", "[database-1]", "with --cut");
+    String cutEpoch = refusal.errorOutput().replaceFirst("(?s).*with --cut (\\d+).*", "$1");
+    Result rebuild = rebuildDatabase("3m", "--cut", cutEpoch);
+    rebuild.requireSuccess();
+    assertThat(rebuild.errorOutput()).contains("[transfer/0]");
+  }
+
+  /** Stops both agents, commits a transfer on database-1, and returns the lost data directory. */
+  private Path loseDatabaseBeforeCommitIsShipped() throws Exception {
     workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
     cluster =
         workspace.createCluster(
@@ -207,14 +256,7 @@ class SourceRebuildTest extends OperatorTestBase {
               catalog.getStatus().nodes().stream()
                   .noneMatch(node -> node.role() == Role.AGENT && node.isWorking()));
     }
-
-    Result refusal = rebuildDatabase("1s");
-
-    assertThat(refusal.exitCode()).isEqualTo(1);
-    assertThat(refusal.errorOutput()).contains("[database-1] may have committed");
-    cluster.startNodes(listNodesNamed("agent-database-1"));
-    rebuildDatabase("3m").requireSuccess();
-    assertThat(CrosscutProcess.runDump(directory, dataDirectory)).contains("transfer/0");
+    return dataDirectory;
   }
 
   private Result rebuildDatabase(String timeout, String... options) {

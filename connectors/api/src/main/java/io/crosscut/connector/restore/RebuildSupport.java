@@ -7,6 +7,8 @@ import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -24,13 +26,27 @@ public interface RebuildSupport {
       ClusterView production, SourceTopology source, Path outputDirectory, RebuildOrigin origin) {}
 
   /** The records that this connector's other sources have committed after the restored marker. */
-  @FunctionalInterface
   interface LaterRecords {
+    /** Returns how long the rebuild may wait for another service. */
+    Duration getTimeout();
+
     /**
-     * Passes those of the sources with {@code service} to {@code sink}, on one thread. Fails unless
-     * the backup has all that they had committed when the rebuilt source was lost.
+     * Returns the other sources with {@code service} that are not diverged. Fails unless the backup
+     * has all that they have committed so far.
+     */
+    List<SourceTopology> awaitSources(String service) throws IOException;
+
+    /**
+     * Passes those of the sources with {@code service} to {@code sink}, on one thread, after it has
+     * waited like {@link #awaitSources}.
      */
     void scanRecords(String service, RecordSink sink) throws IOException;
+
+    /**
+     * Call it if the records show no outcome of the transactions that write {@code keys}. Fails if
+     * a seeding has replaced some records of {@code service}, unless the operator has chosen a cut.
+     */
+    void requireAllRecords(String service, List<String> keys) throws IOException;
   }
 
   Path getDataDirectory(Request request);

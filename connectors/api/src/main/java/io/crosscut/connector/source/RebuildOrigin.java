@@ -1,5 +1,7 @@
 package io.crosscut.connector.source;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -12,10 +14,13 @@ import java.util.regex.Pattern;
  * @param savedEpoch the newest saved cut at that time. No cut up to it depends on a later write to
  *     the rebuilt source
  * @param restoredEpoch the marker up to which the data was restored
+ * @param storedEpoch the newest marker that the backup had at that time, if it exceeds {@code
+ *     savedEpoch}
  */
-public record RebuildOrigin(int timeline, long generation, long savedEpoch, long restoredEpoch) {
+public record RebuildOrigin(
+    int timeline, long generation, long savedEpoch, long restoredEpoch, long storedEpoch) {
   private static final Pattern FORMAT =
-      Pattern.compile("v1:(\\d{1,9}):(\\d{1,18}):(\\d{1,18}):(\\d{1,18})");
+      Pattern.compile("v1:(\\d{1,9}):(\\d{1,18}):(\\d{1,18}):(\\d{1,18})(?::(\\d{1,18}))?");
 
   /** Returns the first result of {@link #formatText} in {@code text}. */
   public static Optional<RebuildOrigin> findIn(String text) {
@@ -29,11 +34,29 @@ public record RebuildOrigin(int timeline, long generation, long savedEpoch, long
                     Integer.parseInt(match.group(1)),
                     Long.parseLong(match.group(2)),
                     Long.parseLong(match.group(3)),
-                    Long.parseLong(match.group(4))));
+                    Long.parseLong(match.group(4)),
+                    Long.parseLong(requireNonNullElse(match.group(5), match.group(4)))));
   }
 
   public String formatText() {
-    return "v1:" + timeline + ":" + generation + ":" + savedEpoch + ":" + restoredEpoch;
+    return "v1:"
+        + timeline
+        + ":"
+        + generation
+        + ":"
+        + savedEpoch
+        + ":"
+        + restoredEpoch
+        + ":"
+        + storedEpoch;
+  }
+
+  /**
+   * Returns whether the saved cut {@code cutEpoch} has data that the source has shipped after the
+   * rebuild. The operator has not decided to replace that.
+   */
+  public boolean isOutdatedBy(long cutEpoch) {
+    return cutEpoch > Math.max(savedEpoch, storedEpoch);
   }
 
   public boolean replacesGeneration(int sourceTimeline, long sourceGeneration) {

@@ -62,7 +62,13 @@ public enum Operation {
    */
   OPEN_STREAM(Kind.CONTROL),
   /** List of timestamps: an {@link ImportVerdict}. It names no stream. */
-  VERIFY_IMPORTS(Kind.CONTROL);
+  VERIFY_IMPORTS(Kind.CONTROL),
+  /**
+   * Transaction id. The shard then refuses a commit from the driver, whose decision may be lost,
+   * and takes the outcome only from the decision shard. The result is 1 if the shard has a decision
+   * to commit, 2 if it has the prepare, and otherwise 0.
+   */
+  FENCE_PREPARE(Kind.WRITE);
 
   /** How a server schedules an operation. */
   public enum Kind {
@@ -97,6 +103,7 @@ public enum Operation {
         && this != DECIDE
         && this != RESOLVE
         && this != DELETE_DECISION
+        && this != FENCE_PREPARE
         && this != COMMIT_UPLOAD;
   }
 

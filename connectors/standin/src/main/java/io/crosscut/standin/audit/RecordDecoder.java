@@ -139,6 +139,10 @@ public final class RecordDecoder implements MutationVisitor {
       case DECISION -> shardCount = 1 + value.remaining() / Integer.BYTES;
       case PREPARE -> {
         Prepare prepare = Prepare.decode(value);
+        if (prepare.isFenced()) {
+          // An earlier record has the same rows.
+          return;
+        }
         transaction =
             new Transaction(
                 suffix, prepare.decisionShard() == StreamName.parse(stream).index(), null);

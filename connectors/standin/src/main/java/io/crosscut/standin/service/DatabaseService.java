@@ -103,6 +103,9 @@ public final class DatabaseService implements Service {
       case RESOLVE ->
           transactions.resolvePrepare(
               streamIndex, arguments.readUuid(), readResolution(arguments), mutations);
+      case FENCE_PREPARE -> {
+        return transactions.fencePrepare(streamIndex, arguments.readUuid(), mutations);
+      }
       case DELETE_DECISION ->
           transactions.deleteDecision(streamIndex, arguments.readUuid(), mutations);
       default -> throw Service.createUnsupportedError(request);

@@ -11,13 +11,26 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 
-/** The rows that a transaction will insert on one shard if its decision shard commits it. */
-public record Prepare(int decisionShard, Map<String, ByteBuffer> rows) {
+/**
+ * The rows that a transaction will insert on one shard if its decision shard commits it.
+ *
+ * @param isFenced see {@link io.crosscut.standinclient.wire.Operation#FENCE_PREPARE}
+ */
+public record Prepare(int decisionShard, Map<String, ByteBuffer> rows, boolean isFenced) {
+  /** Added to the stored {@code decisionShard}. */
+  private static final int FENCED_FLAG = 1 << 30;
+
+  public Prepare(int decisionShard, Map<String, ByteBuffer> rows) {
+    this(decisionShard, rows, /* isFenced= */ false);
+  }
+
   public static Prepare decode(ByteBuffer value) throws CorruptDataException {
     byte[] bytes = new byte[value.remaining()];
     value.duplicate().get(bytes);
     ByteReader input = new ByteReader(bytes, 0, bytes.length);
-    Prepare prepare = new Prepare(input.readVarInt(), new LinkedHashMap<>());
+    int header = input.readVarInt();
+    Prepare prepare =
+        new Prepare(header & ~FENCED_FLAG, new LinkedHashMap<>(), (header & FENCED_FLAG) != 0);
     while (input.hasRemaining()) {
       prepare.rows.put(UTF_8.decode(input.readSized()).toString(), input.readSized());
     }
@@ -25,7 +38,7 @@ public record Prepare(int decisionShard, Map<String, ByteBuffer> rows) {
   }
 
   ByteBuffer encode() {
-    ByteWriter output = new ByteWriter().writeVarLong(decisionShard);
+    ByteWriter output = new ByteWriter().writeVarLong(decisionShard | (isFenced ? FENCED_FLAG : 0));
     rows.forEach((key, value) -> output.writeSized(KeyPages.encodeKey(key)).writeSized(value));
     return output.asByteBuffer();
   }

@@ -18,10 +18,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -117,6 +119,7 @@ final class TransactionTable {
   private final Map<TransactionKey, ByteBuffer> uncommittedPrepares = new HashMap<>();
 
   private final Map<TransactionKey, PendingPrepare> prepares = new HashMap<>();
+  private final Set<TransactionKey> fencedPrepares = new HashSet<>();
   private final Map<TransactionKey, PendingDecision> decisions = new HashMap<>();
   private final Map<RowKey, PendingPrepare> locks = new ConcurrentHashMap<>();
   private final List<PendingPrepare> resolvedPrepares = new ArrayList<>();
@@ -265,13 +268,40 @@ final class TransactionTable {
     PendingPrepare pending = prepares.get(key);
     if (pending != null) {
       boolean isCommitted = resolution.isCommitted();
+      if (isCommitted && resolution.lockTimestamp() != null && fencedPrepares.contains(key)) {
+        throw new StandinException(
+            StandinException.Code.CONFLICT,
+            "a rebuild has fenced transaction "
+                + id
+                + ", so only its decision shard can commit it");
+      }
       Prepare prepare = isCommitted && !pending.hasValues() ? readPrepare(key) : pending.prepare();
       prepare.writeResolution(id, isCommitted, mutations);
       prepares.remove(key);
+      fencedPrepares.remove(key);
       pending.outcome().resolution().set(resolution);
       resolvedPrepares.add(pending);
     }
     return pending != null;
+  }
+
+  /**
+   * Executes {@link io.crosscut.standinclient.wire.Operation#FENCE_PREPARE}, and returns its
+   * result.
+   */
+  long fencePrepare(int streamIndex, UUID id, MutationWriter mutations) throws IOException {
+    TransactionKey key = new TransactionKey(streamIndex, id);
+    if (!prepares.containsKey(key)) {
+      return decisions.containsKey(key) ? 1 : 0;
+    }
+    if (!fencedPrepares.contains(key)) {
+      Prepare prepare = readPrepare(key);
+      mutations.put(
+          ReservedKey.PREPARE.wrapKey(id),
+          new Prepare(prepare.decisionShard(), prepare.rows(), /* isFenced= */ true).encode());
+      fencedPrepares.add(key);
+    }
+    return 2;
   }
 
   private Prepare readPrepare(TransactionKey key) throws IOException {
@@ -382,6 +412,9 @@ final class TransactionTable {
             outcome,
             new RecoveryTimer(lease));
     prepares.put(new TransactionKey(streamIndex, id), pending);
+    if (prepare.isFenced()) {
+      fencedPrepares.add(new TransactionKey(streamIndex, id));
+    }
     prepare.rows().keySet().forEach(key -> locks.put(new RowKey(streamIndex, key), pending));
     pendingBytes += byteCount;
   }

@@ -1,6 +1,7 @@
 package io.crosscut.agent.election;
 
 import io.crosscut.agent.election.WriterVoting.Eligibility;
+import io.crosscut.agent.shipping.ClusterProgress;
 import io.crosscut.agent.source.SourceAccess;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.protocol.message.WriterProtocol.Candidate;
@@ -20,6 +21,7 @@ import java.util.Optional;
  */
 final class CopyPolicy {
   private final SourceAccess access;
+  private final ClusterProgress progress;
   private final AgentProcess process;
   private final WriterWitnesses witnesses;
   private final TakeoverConfirmation takeover;
@@ -36,6 +38,7 @@ final class CopyPolicy {
 
   CopyPolicy(SourceContext context, AgentProcess process, WriterWitnesses witnesses) {
     access = context.access();
+    progress = context.progress();
     this.process = process;
     this.witnesses = witnesses;
     takeover = new TakeoverConfirmation(context, process);
@@ -45,7 +48,9 @@ final class CopyPolicy {
   Eligibility updateEligibility(
       SourceInspection inspection, SourceHistory source, ElectionState state) {
     takeover.updateLastWriter(
-        witnesses.streamPredecessors(), source, inspection.findRebuild().isPresent());
+        witnesses.streamPredecessors(),
+        source,
+        inspection.findRebuild(progress.getSavedEpoch()).isPresent());
     witnesses
         .listRunningCompetitors()
         .max(Comparator.comparing(CandidateRank::of))

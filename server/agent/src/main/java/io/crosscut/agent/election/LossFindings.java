@@ -115,7 +115,7 @@ final class LossFindings {
     }
     if (state.isElected() && source.state() == SourceHistory.State.DIVERGED) {
       inspection
-          .findRebuild()
+          .findRebuild(context.progress().getSavedEpoch())
           .ifPresent(
               origin -> changes.add(new AcceptRebuild(source.getName(), origin.generation())));
     }

@@ -53,9 +53,15 @@ public record SourceInspection(
     List<ComparedClaim> competitors,
     List<LostWrites> lostWrites,
     @Nullable SourceContent content) {
-  /** See {@link SourceContent#rebuild}. */
-  Optional<RebuildOrigin> findRebuild() {
-    return Optional.ofNullable(content).map(SourceContent::rebuild);
+  /**
+   * Returns {@link SourceContent#rebuild} unless it is outdated. It then counts as an old disk.
+   *
+   * @param savedEpoch the newest saved cut; negative if that is unknown
+   */
+  Optional<RebuildOrigin> findRebuild(long savedEpoch) {
+    return Optional.ofNullable(content)
+        .map(SourceContent::rebuild)
+        .filter(origin -> savedEpoch >= 0 && !origin.isOutdatedBy(savedEpoch));
   }
 
   /** A competitor, and whether the log contains its tail and its start marker. */

@@ -54,7 +54,7 @@ public final class ClusterProgress {
   /** See {@link io.crosscut.protocol.message.ShippingProtocol.AgentReport#untrackedWriteCount}. */
   public volatile long untrackedWriteCount;
 
-  long getSavedEpoch() {
+  public long getSavedEpoch() {
     return savedEpoch.get();
   }
 

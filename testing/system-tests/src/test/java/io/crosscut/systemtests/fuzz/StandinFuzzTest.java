@@ -179,7 +179,7 @@ class StandinFuzzTest {
           case READ_BLOB -> frame.writeUuid(id).writeLong(0).writeInt(10);
           case WRITE_CHUNK -> frame.writeUuid(id).writeValue(value);
           case COMMIT_UPLOAD -> frame.writeKey(key).writeUuid(id);
-          case DELETE_DECISION, FINISH_UPLOAD -> frame.writeUuid(id);
+          case DELETE_DECISION, FENCE_PREPARE, FINISH_UPLOAD -> frame.writeUuid(id);
           case OPEN_STREAM -> frame.writeInt(1);
           default -> frame.writeKey(key);
         };

@@ -18,7 +18,6 @@ import io.crosscut.connector.restore.RestoreTarget;
 import io.crosscut.connector.restore.ServerConnector;
 import io.crosscut.connector.source.ContentInspection;
 import io.crosscut.connector.source.RebuildOrigin;
-import io.crosscut.connector.source.RecordSink;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.Futures;
 import io.crosscut.platform.UsageException;
@@ -26,16 +25,13 @@ import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.epoch.TopologyClient;
-import io.crosscut.protocol.message.EpochProtocol.CoordinatorReport;
 import io.crosscut.protocol.topology.HistoryBreak;
 import io.crosscut.protocol.topology.SourceHistory;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.protocol.topology.TopologyChange.RequestReseed;
 import io.crosscut.restore.BackgroundLease;
-import io.crosscut.restore.DeltaScanner;
 import io.crosscut.restore.Restorer;
 import io.crosscut.restore.listing.DependentWrites;
-import io.crosscut.restore.listing.StoredDeltas;
 import io.crosscut.restore.listing.WriteList;
 import io.crosscut.restore.staging.StagingTarget;
 import java.io.Closeable;
@@ -47,9 +43,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,7 +154,9 @@ public record SourceRebuild(
         } else if (finished.isEmpty()) {
           try (RestoreTarget target =
               support.openRebuildTarget(
-                  disk, request, (service, sink) -> scanLaterRecords(dependents, service, sink))) {
+                  disk,
+                  request,
+                  new OtherSourceRecords(dependents, timeout, selectsNewestData(), listener))) {
             byteCount = restoreData(catalog, deltas, request, target);
             target.completeRestore(config);
           }
@@ -250,14 +245,14 @@ public record SourceRebuild(
    */
   private RebuildOrigin selectOrigin(
       CatalogClient catalog, ClusterStatus status, SourceHistory history) throws IOException {
+    long replicatedEpoch =
+        status.sources().stream()
+            .filter(source -> source.name().equals(sourceName))
+            .mapToLong(SourceStatus::replicatedEpoch)
+            .max()
+            .orElse(0);
     long epoch;
     if (selectsNewestData()) {
-      long replicatedEpoch =
-          status.sources().stream()
-              .filter(source -> source.name().equals(sourceName))
-              .mapToLong(SourceStatus::replicatedEpoch)
-              .max()
-              .orElse(0);
       epoch =
           Math.min(
               replicatedEpoch,
@@ -283,7 +278,8 @@ public record SourceRebuild(
         history.timeline(),
         history.generations().getLast().firstEpoch(),
         status.savedEpoch(),
-        epoch);
+        epoch,
+        replicatedEpoch);
   }
 
   private static Instant readEndTime(DeltaReader reader, SourceHistory history, long epoch)
@@ -321,63 +317,6 @@ public record SourceRebuild(
       restorer.syncSources();
     }
     return restorer.getProgress().byteCount();
-  }
-
-  /**
-   * Waits until the standbys have all that the other sources of {@code service} have committed so
-   * far. A diverged source has lost its later commits too.
-   */
-  private void awaitOtherSources(CatalogClient catalog, String service) throws IOException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    Set<String> otherNames =
-        catalog.getTopology().listCurrentSources().stream()
-            .filter(source -> source.definition().service().equals(service))
-            .map(SourceHistory::getName)
-            .filter(name -> !name.equals(sourceName))
-            .collect(Collectors.toSet());
-    OptionalLong openEpoch = OptionalLong.empty();
-    while (true) {
-      if (openEpoch.isEmpty()) {
-        openEpoch =
-            catalog.readWatermark().reports().stream()
-                .flatMap(report -> report.coordinators().values().stream())
-                .filter(report -> report.state().equals(ClusterStatus.NodeStatus.LEADER))
-                .mapToLong(CoordinatorReport::openEpoch)
-                .max();
-      }
-      long awaitedEpoch = openEpoch.orElse(Topology.MAX_EPOCH);
-      List<String> laggingNames =
-          catalog.getStatus().sources().stream()
-              .filter(source -> otherNames.contains(source.name()))
-              .filter(source -> !source.diverged() && source.replicatedEpoch() <= awaitedEpoch)
-              .map(SourceStatus::name)
-              .toList();
-      if (laggingNames.isEmpty()) {
-        return;
-      }
-      if (System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException(
-            "source '%s' has open transactions, which %s may have committed after the last data that the standbys have. Start those services, their agents and the coordinators, and repeat this command. Start a service whose disk is lost too with an empty directory"
-                .formatted(sourceName, laggingNames));
-      }
-      Futures.sleepFor(POLL_INTERVAL);
-    }
-  }
-
-  private void scanLaterRecords(DependentWrites dependents, String service, RecordSink sink)
-      throws IOException {
-    awaitOtherSources(dependents.catalog(), service);
-    for (StoredDeltas range :
-        dependents.listLaterDeltas(dependents.restoredEpoch() + 1, Topology.MAX_EPOCH)) {
-      if (range.source().definition().service().equals(service)) {
-        DeltaScanner.scanRecords(
-            dependents.reader(),
-            range.sequence(),
-            range.epochs(),
-            (_, streamIndex, bytes, offset, length) ->
-                sink.acceptRecord(streamIndex, bytes, offset, length));
-      }
-    }
   }
 
   /** The source's own table is the destination, and has a directory that no other restore uses. */
