@@ -45,6 +45,8 @@ The stand-in no longer reads `forwarded-proofs` and `unconfirmed-losses`, which 
 
 - The provisional hold, because an alert can arrive after the retention, and its source may have only untracked writes.
 - A missing dependency that is reported while an acknowledgement commits extends the old break, and so voids that acknowledgement. A separate break for each report would be exact, but a clone that writes every few seconds would fill the topology.
+  That is KB1018, for which `SourceLossesTest` has an expected failure. It flags closed cuts, and unflags none. Letting readers split the break at the acknowledgement is unsafe by itself, because a standby skips the check of a cut that the extended break flags.
+  Announcing the acknowledgement to the agents before its commit would work, and needs a new catalog operation.
 
 ## The resulting rules for alerts
 

@@ -53,3 +53,10 @@ that somebody did. Treating witnessed like stored needs none, and let both earli
 `staysFreshWhileOneStandbyIsCutOffFromItsPeers` rose to 641 ms, against a limit of 400. Acknowledgements now list such manifests, and the agent treats them like frames that a node cannot forward.
 
 **Limit.** `crosscut recover --without`, and a full `/dev/shm` followed by a restart, give up what the witness knew.
+`recoveryWithoutAnIsolatedStandbyReopensNoneOfItsEpochs` is expected to fail for the first. No reachable node then knows the marker, so three remedies were considered, and none was built:
+
+| Option | Verdict |
+|---|---|
+| The returning node discards its unsaved deltas | They can be the last copy of what the agent has trimmed, which is the more common case after a lost disk |
+| Every agent that restarts while the node is absent seeds again | A full seeding after each ordinary restart, for a case that needs a rollback too |
+| The returning node compares its unsaved deltas with its peers', and replaces those that differ | The right one. It needs a hash query, and a store that can replace a complete delta |

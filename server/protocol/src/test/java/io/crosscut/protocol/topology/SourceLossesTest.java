@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.connector.source.Proof;
 import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.topology.TopologyChange.RaiseAlert;
 import io.crosscut.protocol.topology.TopologyChange.ReportBreak;
 import io.crosscut.protocol.topology.TopologyChange.ReportUnclosedCuts;
@@ -103,6 +104,22 @@ final class SourceLossesTest {
     assertThat(historyBreak.lastClosedEpoch()).isEqualTo(69);
     assertThat(historyBreak.getReportEpoch()).isGreaterThan(99_000);
     assertThat(historyBreak.lostProofs()).hasSize(LostProofs.MAX_PROOF_COUNT);
+  }
+
+  @Test
+  @KnownBug(ids = "KB1018", failure = "cuts after the acknowledged one")
+  void reportThatRacesWithAnAcknowledgementFlagsNoEarlierCut() {
+    reportUnclosedCut(70, LOST_PROOF, 0);
+
+    // The agent has not learned of ACKNOWLEDGED_EPOCH yet.
+    reportUnclosedCut(ACKNOWLEDGED_EPOCH + 3, new Proof(1, 2 * RUN, 60, 50, 0), 0);
+
+    assertThat(source.breaks())
+        .as("breaks that flag the closed cuts after the acknowledged one")
+        .noneMatch(
+            known ->
+                known.lastClosedEpoch() <= ACKNOWLEDGED_EPOCH
+                    && known.findLastBrokenEpoch(source) >= ACKNOWLEDGED_EPOCH);
   }
 
   @Test

@@ -3,7 +3,12 @@ package io.crosscut.systemtests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.crosscut.admin.StandbyClient;
+import io.crosscut.admin.WatermarkReader;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Message;
+import io.crosscut.protocol.message.CatalogProtocol.AcceptAbsence;
+import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.ReplicationProtocol.RepairReply;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
@@ -95,6 +100,33 @@ final class MarkerWitnessScenarioTest extends PaymentScenario {
     simulation.runFor(TIMEOUT);
 
     assertThat(region.getAgent(database).createReport().state()).isEqualTo(AgentState.DIVERGED);
+  }
+
+  @Test
+  @KnownBug(ids = "KB18", failure = "rule 1: epoch \\d+ has the records")
+  void recoveryWithoutAnIsolatedStandbyReopensNoneOfItsEpochs() {
+    region.sources.forEach(ExpectedSource::allowBreakReport);
+    dropMessagesOfIsolatedStandby(Set.of(Frame.class, RepairReply.class, ShareMarkers.class));
+    runAndRollBackRegion(Rollback.DISK_WITH_REBOOT);
+    disconnectHosts(ISOLATED_STANDBY, PEERS);
+    PEERS.forEach(name -> simulation.getHost(name).losePower());
+    PEERS.forEach(name -> system.getNode(name).startIfStopped());
+    simulation.runFor(FAULT_DURATION);
+    simulation
+        .getHost("recovery")
+        .startProcess(
+            "recovery",
+            platform -> {
+              for (StandbyClient node : new WatermarkReader(platform, region.config).getNodes()) {
+                var _ =
+                    node.sendQuery(
+                        new AcceptAbsence(ISOLATED_STANDBY.getFirst()), NodeReport.class, TIMEOUT);
+              }
+            });
+    simulation.runFor(FAULT_DURATION);
+    startRegionWithoutIsolatedStandby();
+
+    assertThatNoException().isThrownBy(() -> simulation.runFor(TIMEOUT));
   }
 
   @Test
