@@ -29,7 +29,7 @@ another backup's directory. Its disk is unchanged. `WatermarkReader` applies the
 **A regression, KB2361,** found by the tester of this fix. The omitted standby had taken part in two earlier recoveries, so its count was the higher one. Both healthy standbys excluded themselves, and advised erasing their disks.
 Counts of different branches are not ordered. A promotion that two nodes have is therefore never dropped, and a node advises erasing only once both peers have shown a history. Test: `returningStandbyWithAHigherRecoveryCountDoesNotExcludeItsPeers`.
 
-**Remainders, from reading.**
+**Remainders,** which [a later fix](kb2363-unordered-recoveries.md) has ended.
 
 - A dropped node that agents or a restore can reach, but neither peer, still serves frames.
 - After recoveries that omit different nodes, the returning one can have an equal or higher count. Different promotions of one timeline are then still refused, but KB1153's case is not, once the peers have restarted.

@@ -18,3 +18,4 @@ and it discarded its announced cuts. Its hold of a dropped cut was merged, also 
 
 **Cost and limits, from reading the code.** If a repeated `promote` chooses the returned node's cut, a full survivor needs more space to fetch it, because it gets the floor only with the commit.
 A returned node with a lower floor still discards the cuts if it has met only one peer before the commit, or if a peer lists them too, as with `--accept-loss-after`.
+[A later fix](kb2363-unordered-recoveries.md) has ended the first of these.

@@ -61,7 +61,7 @@ abstract class ArchiverTestBase {
             floorEpoch,
             holds.stream().map(HoldTerms::epoch).toList(),
             List.of(),
-            new Retention.Policy(1, 0, List.of(), List.of(), null, 0, holds, state));
+            new Retention.Policy(1, 0, List.of(), List.of(), null, 0, holds, state, List.of()));
     Watermark watermark =
         new Watermark(1, IntervalSet.ofRange(1, savedEpoch), null, topology.getVersion(), 0);
     new Archiver(

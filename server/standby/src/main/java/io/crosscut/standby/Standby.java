@@ -96,6 +96,7 @@ import io.crosscut.standby.recovery.HistoryAnnouncingNetwork;
 import io.crosscut.standby.recovery.PeerAdmission;
 import io.crosscut.standby.recovery.PeerInstances;
 import io.crosscut.standby.recovery.RecoveryGate;
+import io.crosscut.standby.recovery.RecoveryIdFile;
 import io.crosscut.standby.recovery.RollbackDetector;
 import io.crosscut.standby.replication.GroupPaths;
 import io.crosscut.standby.replication.MoveLinks;
@@ -216,7 +217,9 @@ public final class Standby {
     List<String> peerNames = config.listPeers(self).stream().map(StandbyConfig::name).toList();
     backupIdFile = new BackupIdFile(plainDisk, self.dataDirectory());
     instances = new PeerInstances(plainDisk, config, self);
-    admission = new PeerAdmission(writer, backupIdFile, nodeName, peerNames);
+    RecoveryIdFile recoveries =
+        new RecoveryIdFile(plainDisk, self.dataDirectory(), platform.random());
+    admission = new PeerAdmission(writer, backupIdFile, recoveries, nodeName, peerNames);
     Platform peerPlatform =
         new Platform(
             platform.clock(),
@@ -314,6 +317,7 @@ public final class Standby {
             writer,
             gate,
             backupIdFile,
+            recoveries,
             agents,
             coordinators,
             budget,
@@ -506,6 +510,7 @@ public final class Standby {
     if (remote.role() == Role.AGENT || remote.role() == Role.COORDINATOR) {
       Acceptor.requireTimeline(
           remote, writer.getTimeline(), endedTimelines.openRefusedSession(remote, connection));
+      admission.admitService(remote);
       if (!gate.hasPeerState() && writer.getMetadata().hasTimeline()) {
         // The markers in a directory of another backup would show a break.
         return Optional.of(new DeferredSession(loop, connection, gate::hasPeerState));
@@ -544,7 +549,8 @@ public final class Standby {
     boolean isForeign =
         admission.isForeignDirectory()
             || admission.hasDroppedPromotion()
-            || (backupIdFile.isOtherBackup(request.backupId())
+            || ((backupIdFile.isOtherBackup(request.backupId())
+                    || admission.isDroppedByReader(request.promotions()))
                 && !(request.query() instanceof ReadLocalReport));
     if (isForeign && !(request.query() instanceof ReadReport)) {
       // Two backups can have sequences of the same name. The reader turns to another node.
@@ -558,7 +564,6 @@ public final class Standby {
       case ReadLocalReport _ -> reply.accept(reportService.createLocalReport());
       case AcceptAbsence(String peer) -> {
         if (gate.tryAcceptAbsence(peer)) {
-          admission.recordAbsence(peer, catalog.listPromotions());
           catalog.acceptAbsence(peer);
         }
         reply.accept(reportService.createLocalReport());

@@ -20,6 +20,7 @@ import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadTopology;
 import io.crosscut.protocol.message.CatalogProtocol.StoredTopology;
+import io.crosscut.protocol.message.PromotionHistory;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.metrics.AgeHistory;
 import io.crosscut.protocol.tls.Credentials;
@@ -200,6 +201,11 @@ public final class CatalogClient implements CutCatalog {
   @Override
   public long getBackupId() {
     return backupId.get();
+  }
+
+  /** See {@link WatermarkReader#findRecoveredHistory}. */
+  Optional<PromotionHistory> findRecoveredHistory() {
+    return watermarkReader.findRecoveredHistory();
   }
 
   Hello getHello() {

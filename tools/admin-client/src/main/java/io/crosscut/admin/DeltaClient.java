@@ -58,7 +58,8 @@ public final class DeltaClient implements Closeable {
         platforms.get(connectionCount++ % MAX_LOOP_COUNT),
         standby,
         catalog.getHello(),
-        catalog::getBackupId);
+        catalog::getBackupId,
+        catalog::findRecoveredHistory);
   }
 
   @Override

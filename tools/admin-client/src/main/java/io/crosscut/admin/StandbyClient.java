@@ -9,6 +9,7 @@ import io.crosscut.protocol.message.CatalogProtocol.Denied;
 import io.crosscut.protocol.message.CatalogProtocol.Query;
 import io.crosscut.protocol.message.CatalogProtocol.Reply;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
+import io.crosscut.protocol.message.PromotionHistory;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Sends queries to one standby from any thread. */
 public final class StandbyClient {
@@ -24,9 +26,19 @@ public final class StandbyClient {
   private final StandbyConfig config;
   private final RequestChannel<Answer> channel;
   private final LongSupplier backupId;
+  private final Supplier<Optional<PromotionHistory>> promotions;
 
-  /** Call this on the event loop of {@code platform}. See {@link Request} for {@code backupId}. */
-  StandbyClient(Platform platform, StandbyConfig config, Hello hello, LongSupplier backupId) {
+  /**
+   * Call this on the event loop of {@code platform}. See {@link Request} for {@code backupId} and
+   * {@code promotions}.
+   */
+  StandbyClient(
+      Platform platform,
+      StandbyConfig config,
+      Hello hello,
+      LongSupplier backupId,
+      Supplier<Optional<PromotionHistory>> promotions) {
+    this.promotions = promotions;
     this.backupId = backupId;
     this.loop = platform.loop();
     this.config = config;
@@ -43,9 +55,13 @@ public final class StandbyClient {
 
   /** Creates a client from a thread other than the event loop. */
   static StandbyClient connect(
-      Platform platform, StandbyConfig config, Hello hello, LongSupplier backupId) {
+      Platform platform,
+      StandbyConfig config,
+      Hello hello,
+      LongSupplier backupId,
+      Supplier<Optional<PromotionHistory>> promotions) {
     return CompletableFuture.supplyAsync(
-            () -> new StandbyClient(platform, config, hello, backupId), platform.loop())
+            () -> new StandbyClient(platform, config, hello, backupId, promotions), platform.loop())
         .join();
   }
 
@@ -78,7 +94,9 @@ public final class StandbyClient {
         () -> {
           long requestId =
               channel.sendRequest(
-                  id -> new Request(id, query, queryBackupId), answer::complete, failureCallback);
+                  id -> new Request(id, query, queryBackupId, promotions.get().orElse(null)),
+                  answer::complete,
+                  failureCallback);
           loop.schedule(
               timeout.toNanos(),
               () ->

@@ -152,6 +152,7 @@ public final class WatermarkReader {
   private final boolean readsCatalog;
   private final long createdAtNanos;
   private volatile boolean hasReceivedAnswer;
+  private volatile Optional<PromotionHistory> recoveredHistory = Optional.empty();
 
   /** By node, the {@link NodeReport#peerConnectionIds} of its last report. */
   private final Map<String, Map<String, Long>> connectionIdsByNode = new TreeMap<>();
@@ -186,7 +187,10 @@ public final class WatermarkReader {
 
     nodes =
         standbys.stream()
-            .map(standby -> new StandbyClient(platform, standby, hello, backupId::get))
+            .map(
+                standby ->
+                    new StandbyClient(
+                        platform, standby, hello, backupId::get, this::findRecoveredHistory))
             .toList();
   }
 
@@ -200,6 +204,14 @@ public final class WatermarkReader {
    */
   public long getBackupId() {
     return backupId.get();
+  }
+
+  /**
+   * Returns the history of the catalog's latest reading, if that includes a recovery. A node whose
+   * promotion it has dropped refuses the queries of {@link #getNodes}. Any thread may call it.
+   */
+  Optional<PromotionHistory> findRecoveredHistory() {
+    return recoveredHistory;
   }
 
   /** Like {@link #awaitWatermark}, but with detailed reports. */
@@ -273,6 +285,7 @@ public final class WatermarkReader {
                 .map(
                     report -> {
                       backupId.set(report.backupId());
+                      recoveredHistory = Optional.empty();
                       return new Reading(
                           report.watermark(), false, List.of(report), List.of(), requestedAtNanos);
                     }));
@@ -335,6 +348,11 @@ public final class WatermarkReader {
       long requestedAtNanos) {
     if (readsCatalog) {
       backupId.set(findBackupId(reports));
+      recoveredHistory =
+          reports.values().stream()
+              .filter(report -> !report.recoveryIds().isEmpty())
+              .map(NodeReport::createPromotionHistory)
+              .reduce((first, second) -> first.includes(second) ? first : second);
     }
     long readerAgeNanos = ages.computeReaderAgeNanos(watermark, requestedAtNanos);
     Map<String, Long> agesByNode = new TreeMap<>();
@@ -469,15 +487,10 @@ public final class WatermarkReader {
     /** A node that resumes can answer before its peers have told it of their recovery. */
     private boolean hasDroppedPromotion(String nodeName) {
       Map<String, PromotionHistory> histories = new TreeMap<>();
-      reports.forEach((name, report) -> histories.put(name, createPromotionHistory(report)));
+      reports.forEach((name, report) -> histories.put(name, report.createPromotionHistory()));
       return readsCatalog
           && histories.keySet().stream()
               .anyMatch(name -> PromotionHistory.isDroppedBy(nodeName, name, histories));
-    }
-
-    private static PromotionHistory createPromotionHistory(NodeReport report) {
-      return PromotionHistory.create(
-          report.timeline(), report.storage().retention(), List.of(), List.of());
     }
 
     private void completeIfSufficient() {

@@ -93,7 +93,8 @@ class LaggingNodeTest {
         epoch,
         0,
         false,
-        Map.of());
+        Map.of(),
+        List.of());
   }
 
   private static ClusterStatus buildStatus(

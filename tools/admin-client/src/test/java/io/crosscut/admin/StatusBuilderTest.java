@@ -105,7 +105,8 @@ class StatusBuilderTest {
           WATERMARK.epoch(),
           0,
           false,
-          Map.of());
+          Map.of(),
+          List.of());
     }
   }
 

@@ -149,7 +149,8 @@ class VerifierTest {
               Acceptor.listen(
                   server, standby.address(), Hello.create(config, Role.STANDBY, NAME), sessions));
       return verifier.verifyNode(
-          StandbyClient.connect(client, standby, Hello.createOperator(config), () -> 0));
+          StandbyClient.connect(
+              client, standby, Hello.createOperator(config), () -> 0, Optional::empty));
     }
   }
 }

@@ -27,11 +27,13 @@ import org.jspecify.annotations.Nullable;
  * The content of {@code crosscut.toml}. A file with sources only describes services without backup,
  * such as a restored copy. {@link ConfigFiles} reads and validates it.
  *
+ * @param promotionId the owner of the promotion that has written the file, if one has
  * @param sources the tables of all connectors, which {@link SourceTables} reads and writes
  */
 public record ClusterConfig(
     UUID clusterId,
     @Nullable Integer timeline,
+    @Nullable UUID promotionId,
     @Nullable Integer epochIntervalMs,
     @Nullable Integer maxClockErrorMs,
     @Nullable Double retentionS,
@@ -73,6 +75,7 @@ public record ClusterConfig(
     this(
         clusterId,
         timeline,
+        null,
         epochIntervalMs,
         maxClockErrorMs,
         retentionS,
@@ -99,10 +102,31 @@ public record ClusterConfig(
         id, null, null, null, null, null, coordinators, standbys, sources, agents, null, null);
   }
 
+  public ClusterConfig withPromotionId(UUID newPromotionId) {
+    return new ClusterConfig(
+        clusterId,
+        timeline,
+        newPromotionId,
+        epochIntervalMs,
+        maxClockErrorMs,
+        retentionS,
+        controlDirectory,
+        coordinators,
+        standbys,
+        sources,
+        agents,
+        link,
+        tls,
+        schedule,
+        archive,
+        hosts);
+  }
+
   public ClusterConfig withTls(TlsConfig newTls) {
     return new ClusterConfig(
         clusterId,
         timeline,
+        promotionId,
         epochIntervalMs,
         maxClockErrorMs,
         retentionS,
@@ -122,6 +146,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         clusterId,
         timeline,
+        promotionId,
         epochIntervalMs,
         maxClockErrorMs,
         retentionS,
@@ -141,6 +166,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         clusterId,
         timeline,
+        promotionId,
         epochIntervalMs,
         maxClockErrorMs,
         retentionS,
@@ -161,6 +187,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         clusterId,
         timeline,
+        promotionId,
         epochIntervalMs,
         maxClockErrorMs,
         retentionS,
@@ -185,6 +212,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         clusterId,
         timeline,
+        promotionId,
         epochIntervalMs,
         maxClockErrorMs,
         retentionS,

@@ -25,10 +25,13 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * A query with an id that the reply repeats.
    *
    * @param backupId unless it is 0, a node of another backup only reports its own state
+   * @param promotions those of the sender's last reading, if that has shown a recovery. A catalog
+   *     node whose promotion that recovery has dropped only reports its own state
    */
-  record Request(long id, Query query, long backupId) implements CatalogProtocol {
+  record Request(long id, Query query, long backupId, @Nullable PromotionHistory promotions)
+      implements CatalogProtocol {
     public Request(long id, Query query) {
-      this(id, query, 0);
+      this(id, query, 0, null);
     }
   }
 
@@ -184,6 +187,7 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
    * @param backupId 0 until the node's directory is bound to a backup
    * @param hasWithdrawnSeal a switchover was cancelled, and no later cut shows that the agents work
    * @param followerEpochs by host and directory, the last cut that each recent follower has leased
+   * @param recoveryIds see {@link PromotionHistory}
    */
   record NodeReport(
       boolean recovering,
@@ -203,8 +207,15 @@ public sealed interface CatalogProtocol extends ProtocolMessage {
       @Nullable Long announcedEpoch,
       long backupId,
       boolean hasWithdrawnSeal,
-      Map<String, Long> followerEpochs)
-      implements Answer {}
+      Map<String, Long> followerEpochs,
+      List<Long> recoveryIds)
+      implements Answer {
+    /** Returns the node's fence, its newest promotion, and its recoveries. */
+    public PromotionHistory createPromotionHistory() {
+      return PromotionHistory.create(
+          timeline, storage.retention(), List.of(), recoveryIds, !recovering);
+    }
+  }
 
   /**
    * A node's disk, and the committed decisions that it has.

@@ -15,12 +15,19 @@ import java.util.stream.Stream;
  *
  * @param timeline from which the node accepts data; 0 for an empty disk
  * @param promotions by increasing timeline; can lack any but the newest
- * @param recoveryCount see {@link Retention.Policy}
- * @param omittedPeers those without which the node has recovered, and that it has not admitted
- *     since. They cover the time until the catalog has committed the next {@code recoveryCount}
+ * @param recoveryCount see {@link Retention.Policy}. It is the only evidence of a recovery from
+ *     before {@code recoveryIds} were stored
+ * @param recoveryIds a random id for each time that a node of this history has recovered without a
+ *     peer. They pass only between nodes with the same fence and promotion
+ * @param isDiskCurrent whether the node has recovered since its start. A node without {@code
+ *     recoveryIds} may leave it false, which saves it a repeated {@code Hello}
  */
 public record PromotionHistory(
-    int timeline, List<PromotionId> promotions, int recoveryCount, List<String> omittedPeers) {
+    int timeline,
+    List<PromotionId> promotions,
+    int recoveryCount,
+    List<Long> recoveryIds,
+    boolean isDiskCurrent) {
   /** Identifies a {@link Promotion}. */
   public record PromotionId(int timeline, UUID ownerId, long finalEpoch) {}
 
@@ -29,7 +36,8 @@ public record PromotionHistory(
       int timeline,
       Retention retention,
       List<Promotion> loggedPromotions,
-      List<String> omittedPeers) {
+      List<Long> recoveryIds,
+      boolean isDiskCurrent) {
     return new PromotionHistory(
         timeline,
         Stream.concat(
@@ -44,25 +52,46 @@ public record PromotionHistory(
             .sorted(Comparator.comparingInt(PromotionId::timeline))
             .toList(),
         retention.getPolicy().recoveryCount(),
-        omittedPeers);
+        recoveryIds,
+        isDiskCurrent);
   }
 
   /**
-   * Returns whether node {@code otherName} has recovered without node {@code nodeName}, and lacks a
-   * fence or promotion that only the latter is known to have. The recovery counts of nodes that
-   * have omitted each other are not ordered, so they never outweigh two nodes that agree.
+   * Returns whether node {@code nodeName} has missed a recovery of node {@code otherName}, and has
+   * a fence or promotion that the latter lacks and the third node does not confirm.
    */
   public static boolean isDroppedBy(
       String nodeName, String otherName, Map<String, PromotionHistory> historiesByNode) {
     PromotionHistory history = requireNonNull(historiesByNode.get(nodeName));
     PromotionHistory other = requireNonNull(historiesByNode.get(otherName));
-    return (history.recoveryCount < other.recoveryCount || other.omittedPeers.contains(nodeName))
+    return (history.recoveryCount < other.recoveryCount || !history.hasRecoveriesOf(other))
         && historiesByNode.entrySet().stream()
             .noneMatch(
-                node -> !node.getKey().equals(nodeName) && node.getValue().includes(history));
+                node ->
+                    !node.getKey().equals(nodeName) && node.getValue().confirms(history, other));
   }
 
-  private boolean includes(PromotionHistory other) {
+  /**
+   * Returns whether this node shows that {@code disputed} has outlived the recoveries of {@code
+   * other}. A copy that an empty or old disk has taken from that node shows nothing. Recoveries
+   * that have omitted each other's nodes are not ordered, so the one that two nodes have counts.
+   */
+  private boolean confirms(PromotionHistory disputed, PromotionHistory other) {
+    return includes(disputed)
+        && (hasRecoveriesOf(other)
+            || (isDiskCurrent && disputed.isDiskCurrent)
+            || recoveryIds.stream()
+                .anyMatch(
+                    id -> disputed.recoveryIds.contains(id) && !other.recoveryIds.contains(id)));
+  }
+
+  /** Returns whether this node has every id in the {@code recoveryIds} of {@code other}. */
+  public boolean hasRecoveriesOf(PromotionHistory other) {
+    return recoveryIds.containsAll(other.recoveryIds);
+  }
+
+  /** Returns whether this node has the fence and the newest promotion of {@code other}. */
+  public boolean includes(PromotionHistory other) {
     return timeline >= other.timeline
         && (other.promotions.isEmpty() || promotions.contains(other.promotions.getLast()));
   }

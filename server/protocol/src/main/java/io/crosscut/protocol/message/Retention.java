@@ -45,6 +45,8 @@ public record Retention(
    * @param promotion the newest one, so that the stores have it if the log is lost
    * @param recoveryCount increases when two members recover without the third
    * @param holdTerms by increasing epoch; the holds for breaks and those of release 2.0.0 have none
+   * @param recoveryIds a random id for each increase of {@code recoveryCount}, in increasing order.
+   *     The counts of members that have omitted each other are not ordered
    */
   public record Policy(
       long periodMs,
@@ -54,7 +56,8 @@ public record Retention(
       @Nullable Promotion promotion,
       int recoveryCount,
       List<HoldTerms> holdTerms,
-      @Nullable ArchiveState archive) {
+      @Nullable ArchiveState archive,
+      List<Long> recoveryIds) {
     public static final Policy NONE = new Policy(0, 0, List.of(), List.of(), null, 0);
 
     /** Creates a policy without hold terms and without an archive. */
@@ -73,7 +76,8 @@ public record Retention(
           promotion,
           recoveryCount,
           List.of(),
-          null);
+          null,
+          List.of());
     }
 
     public Policy withArchive(@Nullable ArchiveState newArchive) {
@@ -85,7 +89,17 @@ public record Retention(
           promotion,
           recoveryCount,
           holdTerms,
-          newArchive);
+          newArchive,
+          recoveryIds);
+    }
+
+    /**
+     * Returns whether {@code other} can have decisions from a recovery that this policy lacks. A
+     * node of an earlier release drops {@code recoveryIds}, so an empty list shows nothing.
+     */
+    boolean hasMissedRecoveryOf(Policy other) {
+      return recoveryCount < other.recoveryCount
+          || !(recoveryIds.isEmpty() || recoveryIds.containsAll(other.recoveryIds));
     }
 
     public Optional<HoldTerms> findHoldTerms(long epoch) {
@@ -118,14 +132,14 @@ public record Retention(
   }
 
   /**
-   * Returns the newer of this retention and {@code other}. If that has the lower {@code
-   * recoveryCount}, it is from a member that was absent, and the result also keeps what was decided
-   * in its absence.
+   * Returns the newer of this retention and {@code other}. If that has missed a recovery of the
+   * older one, it is from a member that was absent, and the result also keeps what was decided in
+   * its absence.
    */
   public Retention mergeWith(Retention other) {
     Retention newer = other.isNewerThan(this) ? other : this;
     Retention older = other.isNewerThan(this) ? this : other;
-    if (older.getPolicy().recoveryCount() <= newer.getPolicy().recoveryCount()
+    if (!newer.getPolicy().hasMissedRecoveryOf(older.getPolicy())
         || newer.addDecisions(older, newer.version).equals(newer)) {
       return newer;
     }
@@ -140,7 +154,7 @@ public record Retention(
    */
   public boolean mayHaveDroppedFloor(Retention other, boolean isPromotionPending) {
     return floorEpoch > other.floorEpoch
-        && getPolicy().recoveryCount() < other.getPolicy().recoveryCount()
+        && getPolicy().hasMissedRecoveryOf(other.getPolicy())
         && (isPromotionPending || floorEpoch > findLastValidEpoch(other));
   }
 
@@ -162,10 +176,18 @@ public record Retention(
                     own.unreportedBreaks().stream(), other.getPolicy().unreportedBreaks().stream())
                 .distinct()
                 .toList(),
-            other.getPolicy().promotion() == null ? own.promotion() : other.getPolicy().promotion(),
+            selectLaterPromotion(other),
             own.recoveryCount(),
             uniteHoldTerms(other),
-            uniteArchives(other)));
+            uniteArchives(other),
+            uniteSorted(own.recoveryIds(), other.getPolicy().recoveryIds())));
+  }
+
+  /** Of two promotions of one timeline, prefers that of {@code other}. */
+  private @Nullable Promotion selectLaterPromotion(Retention other) {
+    Promotion own = getPolicy().promotion();
+    Promotion decided = other.getPolicy().promotion();
+    return decided == null || (own != null && own.timeline() > decided.timeline()) ? own : decided;
   }
 
   /** Prefers the archive of {@code other}, which has decided in the absence of this side. */

@@ -38,6 +38,7 @@ public sealed interface SessionProtocol extends ProtocolMessage {
    *
    * @param timeline the value in the sender's configuration
    * @param history present on a connection that carries a standby's state
+   * @param promotionId the value in the sender's configuration
    */
   record Hello(
       NodeVersion version,
@@ -45,23 +46,32 @@ public sealed interface SessionProtocol extends ProtocolMessage {
       int timeline,
       Role role,
       String name,
-      @Nullable StoredHistory history)
+      @Nullable StoredHistory history,
+      @Nullable UUID promotionId)
       implements SessionProtocol {
     public Hello(NodeVersion version, UUID clusterId, int timeline, Role role, String name) {
-      this(version, clusterId, timeline, role, name, null);
+      this(version, clusterId, timeline, role, name, null, null);
     }
 
     public Hello addHistory(StoredHistory storedHistory) {
-      return new Hello(version, clusterId, timeline, role, name, storedHistory);
+      return new Hello(version, clusterId, timeline, role, name, storedHistory, promotionId);
     }
 
     /** Returns the identity that all agents of this agent's source share. */
     public Hello removeAgentSuffix() {
-      return new Hello(version, clusterId, timeline, role, AgentNames.getBaseName(name), history);
+      return new Hello(
+          version, clusterId, timeline, role, AgentNames.getBaseName(name), history, promotionId);
     }
 
     public static Hello create(ClusterConfig config, Role role, String name) {
-      return new Hello(NodeVersion.CURRENT, config.clusterId(), config.getTimeline(), role, name);
+      return new Hello(
+          NodeVersion.CURRENT,
+          config.clusterId(),
+          config.getTimeline(),
+          role,
+          name,
+          null,
+          config.promotionId());
     }
 
     /** Identifies a command as the operator whose certificate it uses. */

@@ -158,13 +158,13 @@ public final class AuditService {
       Runnable execution = () -> handler.onMessage(message);
       switch (message) {
         case DecisionRequest request -> handleDecision(request);
-        case Request(_, DeclareRead read, _) when !isRestartedFollower(read) ->
+        case Request(_, DeclareRead read, _, _) when !isRestartedFollower(read) ->
             recordAndRun(createReadEntry(read.action(), read.detail()), execution);
-        case Request(_, ReadFrames query, _) when !continueRecordedRead(operator.name()) ->
+        case Request(_, ReadFrames query, _, _) when !continueRecordedRead(operator.name()) ->
             recordAndRun(
                 createReadEntry("read", "data, starting with source " + query.sequence().source()),
                 execution);
-        case Request(_, AcceptAbsence query, _) when !entriesByRequest.containsKey(query) ->
+        case Request(_, AcceptAbsence query, _, _) when !entriesByRequest.containsKey(query) ->
             recordRequest(
                 query,
                 log.createEntry(

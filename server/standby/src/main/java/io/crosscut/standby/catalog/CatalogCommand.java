@@ -46,6 +46,7 @@ sealed interface CatalogCommand {
    *
    * @param provisionalEpoch see {@link Retention.Policy}; absent in the logs of version 1.0.0
    * @param recoveryCount see {@link Retention.Policy}
+   * @param recoveryId random if the tick raises {@code recoveryCount}, and otherwise 0
    */
   record Tick(
       long timeMs,
@@ -54,6 +55,7 @@ sealed interface CatalogCommand {
       List<Long> lapsedLeaseIds,
       long floorEpoch,
       @Nullable Long provisionalEpoch,
-      int recoveryCount)
+      int recoveryCount,
+      long recoveryId)
       implements CatalogCommand {}
 }

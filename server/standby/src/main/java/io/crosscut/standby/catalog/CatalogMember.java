@@ -64,7 +64,9 @@ final class CatalogMember {
     Map<String, Address> peers =
         config.listPeers(self).stream()
             .collect(Collectors.toMap(StandbyConfig::name, StandbyConfig::address));
-    proposer = new CatalogProposer(platform.clock(), config, archive, host, this::proposeCommand);
+    proposer =
+        new CatalogProposer(
+            platform.clock(), platform.random(), config, archive, host, this::proposeCommand);
     member =
         new GroupMember<>(
             platform,

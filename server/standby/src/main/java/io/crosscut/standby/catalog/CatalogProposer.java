@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ final class CatalogProposer {
   private static final Unavailable NOT_LEADER = new Unavailable("is not the catalog's leader");
 
   private final Clock clock;
+  private final RandomGenerator random;
   private final CatalogHost host;
   private final ObjIntConsumer<CatalogCommand> log;
   private final CatalogClock catalogClock;
@@ -72,11 +74,13 @@ final class CatalogProposer {
   /** Creates a proposer that passes each command and its term to {@code log}. */
   CatalogProposer(
       Clock clock,
+      RandomGenerator random,
       ClusterConfig config,
       ArchiveTracker archive,
       CatalogHost host,
       ObjIntConsumer<CatalogCommand> log) {
     this.clock = clock;
+    this.random = random;
     this.host = host;
     this.log = log;
     this.archive = archive;
@@ -228,6 +232,7 @@ final class CatalogProposer {
                 candidateEpoch,
                 leases,
                 host::isFloorRequestedByFullNode));
+    int recoveryCount = GroupMember.countRecoveries(status.term());
     return new Tick(
         timeMs,
         retentionMs,
@@ -235,7 +240,10 @@ final class CatalogProposer {
         lapsedLeaseIds,
         floorEpoch,
         AutomaticHolds.findProvisionalEpoch(state.retention(), floorEpoch, host),
-        GroupMember.countRecoveries(status.term()));
+        recoveryCount,
+        recoveryCount > state.retention().getPolicy().recoveryCount()
+            ? random.nextLong(1, Long.MAX_VALUE)
+            : 0);
   }
 
   /**

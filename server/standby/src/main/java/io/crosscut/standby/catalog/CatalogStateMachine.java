@@ -75,6 +75,7 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
     Set<HistoryBreak> unreportedBreaks =
         new LinkedHashSet<>(retention.getPolicy().unreportedBreaks());
     int recoveryCount = retention.getPolicy().recoveryCount();
+    NavigableSet<Long> recoveryIds = new TreeSet<>(retention.getPolicy().recoveryIds());
     ArchiveState archive = retention.getPolicy().archive();
     AnnouncementHistory archiveAnnouncements = state.archiveAnnouncements();
     boolean updatesRetention = false;
@@ -82,6 +83,9 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
     switch (command) {
       case Tick tick -> {
         recoveryCount = Math.max(recoveryCount, tick.recoveryCount());
+        if (tick.recoveryId() != 0) {
+          recoveryIds.add(tick.recoveryId());
+        }
         announcements =
             announcements.addSample(tick.timeMs(), tick.announcedEpoch(), tick.retentionMs());
         if (archive != null) {
@@ -110,6 +114,7 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
       case RecoverRetention(long timeMs, Retention stored) -> {
         Retention recovered = stored.mergeWith(retention);
         recoveryCount = Math.max(recoveryCount, recovered.getPolicy().recoveryCount());
+        recoveryIds.addAll(recovered.getPolicy().recoveryIds());
         Promotion promotion = recovered.getPolicy().promotion();
         if (promotion != null
             && promotions.stream().allMatch(known -> known.timeline() < promotion.timeline())) {
@@ -270,7 +275,8 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
             promotions.isEmpty() ? null : promotions.getLast(),
             recoveryCount,
             holds.listTerms(),
-            archive);
+            archive,
+            List.copyOf(recoveryIds));
     // A promotion from a leader of protocol 3 waits for the next change, because all members must
     // compute the same retention version.
     if (updatesRetention
@@ -337,7 +343,8 @@ final class CatalogStateMachine implements StateMachine<CatalogState> {
         null,
         policy.recoveryCount(),
         policy.holdTerms(),
-        policy.archive());
+        policy.archive(),
+        policy.recoveryIds());
   }
 
   /**

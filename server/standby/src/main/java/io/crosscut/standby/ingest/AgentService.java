@@ -316,7 +316,7 @@ public final class AgentService {
           subscribed = true;
           subscribedBase = base;
         }
-        case Request(long id, ReadDeltas query, _) when ownsSequence(query.sequence()) ->
+        case Request(long id, ReadDeltas query, _, _) when ownsSequence(query.sequence()) ->
             readService.scheduleRead(connection, id, reply -> readService.readDeltas(query, reply));
         default -> connection.close();
       }

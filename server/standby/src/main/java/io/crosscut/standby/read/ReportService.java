@@ -35,6 +35,7 @@ import io.crosscut.standby.ingest.AgentService;
 import io.crosscut.standby.ingest.StoreWriter;
 import io.crosscut.standby.recovery.BackupIdFile;
 import io.crosscut.standby.recovery.RecoveryGate;
+import io.crosscut.standby.recovery.RecoveryIdFile;
 import io.crosscut.standby.replication.Peer;
 import io.crosscut.standby.scrub.LossDetector;
 import io.crosscut.standby.store.DurableState;
@@ -67,6 +68,7 @@ public final class ReportService {
   private final StoreWriter writer;
   private final RecoveryGate gate;
   private final BackupIdFile backupIdFile;
+  private final RecoveryIdFile recoveries;
   private final AgentService agents;
   private final CoordinatorService coordinators;
   private final DiskBudget budget;
@@ -90,6 +92,7 @@ public final class ReportService {
       StoreWriter writer,
       RecoveryGate gate,
       BackupIdFile backupIdFile,
+      RecoveryIdFile recoveries,
       AgentService agents,
       CoordinatorService coordinators,
       DiskBudget budget,
@@ -104,6 +107,7 @@ public final class ReportService {
     this.writer = writer;
     this.gate = gate;
     this.backupIdFile = backupIdFile;
+    this.recoveries = recoveries;
     this.agents = agents;
     this.coordinators = coordinators;
     this.budget = budget;
@@ -229,7 +233,8 @@ public final class ReportService {
         durableState.getState().findAnnouncedEpoch(),
         backupIdFile.getBackupId(),
         catalog.hasWithdrawnSeal(),
-        detailed ? catalog.getFollowerEpochs() : Map.of());
+        detailed ? catalog.getFollowerEpochs() : Map.of(),
+        recoveries.getIds());
   }
 
   /** Records the version of the agent or coordinator that has opened a connection. */

@@ -35,16 +35,21 @@ public final class DroppedCutGuard {
     }
   }
 
-  /** Detects the announced cuts that {@code received} drops, if both peers lack them. */
+  /**
+   * Detects the announced cuts that {@code received} drops, if both peers lack them. After a
+   * recovery, which can lose announced cuts, a peer that has not reported counts as lacking them.
+   */
   public void checkWatermark(DurableState state, Watermark received) {
     Watermark own = state.getWatermark();
     if (received.timeline() <= own.timeline() || reportedTimeline != own.timeline()) {
       return;
     }
     long finalEpoch = own.savedEpochs().intersect(received.savedEpochs()).getLast();
-    long peerCount =
-        reportedEpochsByPeer.values().stream().filter(epoch -> epoch <= finalEpoch).count();
-    if (peerCount == ClusterConfig.GROUP_SIZE - 1
+    boolean arePeersKnown =
+        reportedEpochsByPeer.size() == ClusterConfig.GROUP_SIZE - 1
+            || !state.getRetention().getPolicy().recoveryIds().isEmpty();
+    if (arePeersKnown
+        && reportedEpochsByPeer.values().stream().allMatch(epoch -> epoch <= finalEpoch)
         && state.getState().findAnnouncedEpoch() > finalEpoch) {
       droppedCuts = selectLaterCuts(own, finalEpoch);
     }

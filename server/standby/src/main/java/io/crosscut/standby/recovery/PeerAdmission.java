@@ -5,6 +5,7 @@ import io.crosscut.protocol.frame.IntervalSet;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.PromotionHistory;
 import io.crosscut.protocol.message.ReplicationProtocol.PeerState;
+import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.SessionProtocol.StoredHistory;
 import io.crosscut.protocol.message.Watermark;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whose state a standby may adopt. It refuses a node of another backup, and one whose
@@ -38,11 +40,15 @@ public final class PeerAdmission {
   private StoredHistory promotedHistory = new StoredHistory(0, 0, List.of(), 0, null);
 
   public PeerAdmission(
-      StoreWriter writer, BackupIdFile backupIdFile, String nodeName, List<String> peerNames) {
+      StoreWriter writer,
+      BackupIdFile backupIdFile,
+      RecoveryIdFile recoveries,
+      String nodeName,
+      List<String> peerNames) {
     this.writer = writer;
     this.backupIdFile = backupIdFile;
     this.peerNames = peerNames;
-    promotions = new PromotionComparison(nodeName, writer.getMetadata());
+    promotions = new PromotionComparison(nodeName, writer, recoveries);
   }
 
   /** Updates the history that precedes this node's next messages. Call it before sending state. */
@@ -50,9 +56,11 @@ public final class PeerAdmission {
     promotions.updateHistory(loggedPromotions);
   }
 
-  /** Records that an operator lets this node recover without {@code peerName}. */
-  public void recordAbsence(String peerName, List<Promotion> loggedPromotions) {
-    promotions.recordAbsence(peerName, loggedPromotions);
+  /** Durably records that an operator lets this node recover without a peer. */
+  void recordRecovery() {
+    if (writer.getView().getGroup() == ClusterConfig.CATALOG_GROUP) {
+      promotions.recordRecovery();
+    }
   }
 
   PromotionHistory getPromotionHistory() {
@@ -116,6 +124,31 @@ public final class PeerAdmission {
     }
   }
 
+  /**
+   * Checks the agent or coordinator that has sent {@code remote}, and is on this node's timeline.
+   * After a recovery, that number can also be of a promotion that the standbys have forgotten.
+   */
+  public void admitService(Hello remote) throws RefusalException {
+    Retention.Policy policy = writer.getMetadata().getRetention().getPolicy();
+    if (remote.promotionId() == null
+        || (policy.recoveryCount() == 0 && promotions.getHistory().recoveryIds().isEmpty())) {
+      return;
+    }
+    Promotion promotion = policy.promotion();
+    int topologyTimeline = writer.getView().getTopology().timeline();
+    if (promotion != null && promotion.timeline() == remote.timeline()) {
+      if (!promotion.ownerId().equals(remote.promotionId())) {
+        throw new RefusalException(
+            "its timeline %d belongs to %s; 'crosscut recover' has dropped promotion_id %s, so stop those services"
+                .formatted(remote.timeline(), promotion.location(), remote.promotionId()));
+      }
+    } else if (0 < topologyTimeline && topologyTimeline < remote.timeline()) {
+      // Otherwise this is a separate backup, which has started after the promotion.
+      throw new RefusalException(
+          "it does not have the promotion to timeline %d yet".formatted(remote.timeline()));
+    }
+  }
+
   /** Returns whether this node may adopt state from the standby that has sent {@code remote}. */
   public boolean isAdmitted(Hello remote) {
     StoredHistory history = remote.history();
@@ -158,6 +191,17 @@ public final class PeerAdmission {
    */
   public boolean hasDroppedPromotion() {
     return promotions.isOwnHistoryDropped();
+  }
+
+  /**
+   * Returns whether this node has a fence or promotion that a recovery of {@code readerHistory} has
+   * dropped. A node that reaches no peer learns that only from the reader.
+   */
+  public boolean isDroppedByReader(@Nullable PromotionHistory readerHistory) {
+    return readerHistory != null
+        && writer.getView().getGroup() == ClusterConfig.CATALOG_GROUP
+        && !promotions.getHistory().hasRecoveriesOf(readerHistory)
+        && !readerHistory.includes(promotions.getHistory());
   }
 
   /** Returns why this node cannot be a member of its group, and the remedy. */

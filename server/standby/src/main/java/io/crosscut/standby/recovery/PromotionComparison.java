@@ -4,24 +4,26 @@ import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.PromotionHistory;
 import io.crosscut.standby.cut.KnownMetadata;
+import io.crosscut.standby.ingest.StoreWriter;
+import io.crosscut.standby.store.DurableState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** Compares a catalog node's {@link PromotionHistory} with the latest one of each peer. */
 final class PromotionComparison {
   private final String nodeName;
-  private final KnownMetadata metadata;
+  private final StoreWriter writer;
+  private final RecoveryIdFile recoveries;
   private final Map<String, PromotionHistory> historiesByNode = new HashMap<>();
-  private final Set<String> omittedPeers = new TreeSet<>();
+  private List<Promotion> loggedPromotions = List.of();
   private PromotionHistory history;
 
-  PromotionComparison(String nodeName, KnownMetadata metadata) {
+  PromotionComparison(String nodeName, StoreWriter writer, RecoveryIdFile recoveries) {
     this.nodeName = nodeName;
-    this.metadata = metadata;
-    history = createHistory(List.of());
+    this.writer = writer;
+    this.recoveries = recoveries;
+    history = createHistory();
     historiesByNode.put(nodeName, history);
   }
 
@@ -29,21 +31,43 @@ final class PromotionComparison {
     return history;
   }
 
-  void updateHistory(List<Promotion> loggedPromotions) {
-    history = createHistory(loggedPromotions);
+  void updateHistory(List<Promotion> newLoggedPromotions) {
+    loggedPromotions = newLoggedPromotions;
+    updateHistory();
+  }
+
+  private void updateHistory() {
+    history = createHistory();
+    for (PromotionHistory peerHistory : historiesByNode.values()) {
+      if (!history.hasRecoveriesOf(peerHistory) && continuesHistory(peerHistory)) {
+        recoveries.addIds(peerHistory.recoveryIds());
+        history = createHistory();
+      }
+    }
     historiesByNode.put(nodeName, history);
   }
 
-  void recordAbsence(String peerName, List<Promotion> loggedPromotions) {
-    omittedPeers.add(peerName);
-    updateHistory(loggedPromotions);
+  /**
+   * Returns whether this node has recovered, and durably has exactly the fence and promotion of
+   * {@code peerHistory}. No recovery of that peer has then dropped anything that this node has.
+   */
+  private boolean continuesHistory(PromotionHistory peerHistory) {
+    DurableState durable = writer.getDurableState();
+    return writer.getMetadata().isDiskCurrent()
+        && peerHistory.includes(history)
+        && PromotionHistory.create(
+                durable.getState().timeline(), durable.getRetention(), List.of(), List.of(), true)
+            .includes(peerHistory);
+  }
+
+  void recordRecovery() {
+    recoveries.addNewId();
+    updateHistory();
   }
 
   void recordPeerHistory(String peerName, PromotionHistory peerHistory) {
     historiesByNode.put(peerName, peerHistory);
-    if (!conflictsWith(peerName)) {
-      omittedPeers.remove(peerName);
-    }
+    updateHistory();
   }
 
   /** Returns whether this node and {@code peerName} must not adopt each other's state. */
@@ -69,11 +93,13 @@ final class PromotionComparison {
         == ClusterConfig.GROUP_SIZE;
   }
 
-  private PromotionHistory createHistory(List<Promotion> loggedPromotions) {
+  private PromotionHistory createHistory() {
+    KnownMetadata metadata = writer.getMetadata();
     return PromotionHistory.create(
         metadata.hasTimeline() ? metadata.getTimeline() : 0,
         metadata.getRetention(),
         loggedPromotions,
-        List.copyOf(omittedPeers));
+        recoveries.getIds(),
+        metadata.isDiskCurrent() && !recoveries.getIds().isEmpty());
   }
 }

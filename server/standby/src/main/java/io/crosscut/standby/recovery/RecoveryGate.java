@@ -130,11 +130,12 @@ public final class RecoveryGate {
 
   /**
    * Recovers without the peer {@code absentName}. Returns false without a change if the other peer
-   * has not reported, or if both disks are empty.
+   * is not connected, or if both disks are empty.
    */
   public boolean tryAcceptAbsence(String absentName) {
     if (!peerNames.contains(absentName)
         || !List.of(absentName).containsAll(listAwaitedPeers())
+        || !List.of(absentName).containsAll(listDisconnectedPeers())
         || !writer.getMetadata().hasTimeline()) {
       return false;
     }
@@ -142,6 +143,9 @@ public final class RecoveryGate {
       LOGGER.warn(
           "an operator has accepted that {} may have newer cuts; recovering without it",
           absentName);
+    }
+    if (!opening) {
+      admission.recordRecovery();
     }
     finishRecovery();
     return true;
@@ -153,10 +157,7 @@ public final class RecoveryGate {
     if (exclusion.isPresent() || (open && !isCatalogRecovering)) {
       return exclusion;
     }
-    List<String> absentPeers =
-        peerNames.stream()
-            .filter(name -> !writer.getCutSaver().getPeerStates().containsKey(name))
-            .toList();
+    List<String> absentPeers = listDisconnectedPeers();
     if (absentPeers.isEmpty()) {
       return writer.getMetadata().hasTimeline() || !isCatalogNode()
           ? Optional.empty()
@@ -170,6 +171,12 @@ public final class RecoveryGate {
     return Optional.of(
         "must compare its disk with %1$s, which may have newer cuts; start %1$s or, to continue without those, run 'crosscut recover --without %1$s'"
             .formatted(absentPeers.getFirst()));
+  }
+
+  private List<String> listDisconnectedPeers() {
+    return peerNames.stream()
+        .filter(name -> !writer.getCutSaver().getPeerStates().containsKey(name))
+        .toList();
   }
 
   private List<String> listAwaitedPeers() {

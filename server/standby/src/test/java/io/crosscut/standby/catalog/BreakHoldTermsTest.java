@@ -69,7 +69,7 @@ final class BreakHoldTermsTest {
     applyCommand(
         new CatalogCommand.UpdateArchive(
             0, new ArchiveState(1, 0, content, "", List.of(), List.of())));
-    applyCommand(new CatalogCommand.Tick(0, 1, 450, List.of(), 450, 0L, 0));
+    applyCommand(new CatalogCommand.Tick(0, 1, 450, List.of(), 450, 0L, 0, 0));
 
     assertThat(state.retention().heldEpochs()).containsExactly(HELD_EPOCH);
   }

@@ -95,7 +95,7 @@ class HoldScheduleTest {
     applyCommand(
         new CatalogCommand.UpdateArchive(
             0, new ArchiveState(1, 0, content, "", List.of(), List.of())));
-    applyCommand(new CatalogCommand.Tick(0, 1, 9, List.of(), 9, 0L, 0));
+    applyCommand(new CatalogCommand.Tick(0, 1, 9, List.of(), 9, 0L, 0, 0));
 
     assertThat(state.retention().heldEpochs()).containsExactly(1L);
     assertThat(state.retention().listHolds()).containsExactly(1L, 2L);

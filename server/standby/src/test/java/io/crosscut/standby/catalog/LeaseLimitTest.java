@@ -25,7 +25,7 @@ class LeaseLimitTest {
       applyCommand(new CatalogCommand.Execute(0, new PlaceHold(epoch)));
     }
     applyCommand(
-        new CatalogCommand.Tick(0, RETENTION_MS, FLOOR_EPOCH, List.of(), FLOOR_EPOCH, 0L, 0));
+        new CatalogCommand.Tick(0, RETENTION_MS, FLOOR_EPOCH, List.of(), FLOOR_EPOCH, 0L, 0, 0));
     assertThat(findLeaseRefusal("restore")).as("refusal before the releases").isEmpty();
 
     for (long epoch : state.retention().heldEpochs()) {

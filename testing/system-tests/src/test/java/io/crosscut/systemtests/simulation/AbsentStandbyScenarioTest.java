@@ -7,14 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.admin.StandbyClient;
 import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.decision.DecisionSession;
-import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Platform;
+import io.crosscut.platform.Role;
+import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.frame.SequenceId;
 import io.crosscut.protocol.message.CatalogProtocol.AcceptAbsence;
+import io.crosscut.protocol.message.CatalogProtocol.Answer;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.CatalogProtocol.Query;
 import io.crosscut.protocol.message.CatalogProtocol.ReadLocalReport;
 import io.crosscut.protocol.message.CatalogProtocol.ReadReport;
+import io.crosscut.protocol.message.CatalogProtocol.ReadStart;
 import io.crosscut.protocol.message.CatalogProtocol.ReadTopology;
 import io.crosscut.protocol.message.ConsensusProtocol;
 import io.crosscut.protocol.message.DecisionProtocol.CheckPromotion;
@@ -22,7 +26,10 @@ import io.crosscut.protocol.message.DecisionProtocol.CommitPromotion;
 import io.crosscut.protocol.message.DecisionProtocol.DecisionRequest;
 import io.crosscut.protocol.message.DecisionProtocol.Promotion;
 import io.crosscut.protocol.message.Retention;
+import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.Watermark;
+import io.crosscut.protocol.session.Dialer;
+import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.topology.Topology;
 import io.crosscut.simulation.SimulatedDisk;
 import io.crosscut.standby.store.FrameStore;
@@ -197,6 +204,31 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
     }
   }
 
+  @Test
+  void standbyThatMeetsOnePeerBeforeTheCommitKeepsTheDroppedCuts() throws IOException {
+    recoverWithoutCuts(new Retention(900, 0, List.of(), List.of()));
+    simulation.getNetwork().partition(List.of("standby-0"), List.of("standby-2"));
+
+    promoteWithDelayedCommit(() -> startStandbys(1, List.of("standby-0")));
+
+    NodeReport report = sendQuery(0, new ReadLocalReport());
+    assertThat(report.watermark().epoch()).isEqualTo(5);
+    assertThat(report.obstacle()).contains("a promotion has dropped", "restore --cut 5");
+  }
+
+  @Test
+  void standbyWithEarlierRecoveriesReleasesNoHoldOfItsPeers() throws IOException {
+    recoverWithOldDisk(recoverWithoutStandby2(20, () -> awaitResult(() -> decisions.holdCut(5))));
+    awaitResult(() -> decisions.holdCut(10));
+
+    startStandbys(1, List.of("standby-0"));
+
+    assertThat(STANDBYS)
+        .map(name -> createReport(name).storage().retention().heldEpochs())
+        .as("holds after the return")
+        .containsOnly(List.of(5L, 10L));
+  }
+
   @ParameterizedTest
   @CsvSource({"false", "true"})
   void holdOfADroppedCutIsNotImported(boolean returnsBeforeCommit) throws IOException {
@@ -274,6 +306,80 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
   }
 
   @Test
+  void nodeThatReachesNoPeerServesNoDataOfADroppedPromotion() throws IOException {
+    SimulatedDisk.Snapshot oldDisk = promoteWithoutStandby2();
+    simulation.getNetwork().partition(List.of("standby-0"), SURVIVORS);
+    simulation.getHost("standby-1").rollBackDisk(oldDisk);
+    startStandbys(1, SURVIVORS);
+    acceptAbsence();
+    simulation.getNetwork().partition(List.of("standby-0"), List.of("operator"));
+    promoteTimeline(2, new UUID(3, 2));
+    simulation.getNetwork().heal(List.of("standby-0"), List.of("operator"));
+    simulation.runFor(SETTLING_DURATION);
+    awaitResult(() -> reader.readWatermark(0, Duration.ZERO));
+    ReadStart query = new ReadStart(new SequenceId("source", 2, 1, 0), 1);
+
+    List<CompletableFuture<Answer>> answers =
+        clients.stream()
+            .map(client -> client.sendQuery(query, Answer.class, SETTLING_DURATION))
+            .toList();
+    simulation.runFor(SETTLING_DURATION.multipliedBy(2));
+
+    assertThat(answers)
+        .map(CompletableFuture::isCompletedExceptionally)
+        .as("refusals by standby")
+        .containsExactly(true, false, false);
+    assertThat(sendQuery(0, new ReadLocalReport()).timeline()).isEqualTo(2);
+  }
+
+  @Test
+  void servicesOfADroppedPromotionAreRefusedOnTheNextTimeline() throws IOException {
+    recoverWithoutCuts(Retention.NONE);
+    Dialer dropped = dialAsCoordinator("coordinator-0", new UUID(9, 2));
+    Dialer promoted = dialAsCoordinator("coordinator-1", new UUID(2, 2));
+
+    promoteWithDelayedCommit(
+        () -> {
+          simulation.runFor(SETTLING_DURATION);
+          assertThat(dropped.getRefusal().orElse("")).contains("does not have the promotion");
+        });
+
+    assertThat(dropped.getRefusal().orElse("")).contains("'crosscut recover' has dropped");
+    assertThat(promoted.getRefusal()).isEmpty();
+  }
+
+  private Dialer dialAsCoordinator(String name, UUID promotionId) {
+    ClusterConfig config = createConfig(2).withPromotionId(promotionId);
+    return awaitResult(
+        () ->
+            CompletableFuture.completedFuture(
+                new Dialer(
+                    platform,
+                    Endpoint.ofStandby("standby-1", config.getStandby("standby-1").address()),
+                    Hello.create(config, Role.COORDINATOR, name),
+                    _ -> {})));
+  }
+
+  @Test
+  void laggingStandbyAdoptsAPromotionOfTheStandbyThatItHasOmitted() {
+    simulation.getHost("standby-0").losePower();
+    rebootStandbys(SURVIVORS);
+    acceptAbsence();
+    killProcesses(List.of("standby-2"));
+    startStandbys(1, List.of("standby-0"));
+    sendQuery(0, new AcceptAbsence("standby-2"));
+    simulation.runFor(SETTLING_DURATION);
+    promoteTimeline();
+    simulation.getHost("standby-1").losePower();
+
+    startStandbys(1, List.of("standby-2"));
+
+    assertThat(List.of("standby-0", "standby-2"))
+        .map(this::createReport)
+        .allMatch(report -> !report.recovering() && report.watermark().timeline() == 2);
+  }
+
+  @Test
   void emptyDiskDoesNotAdoptADroppedPromotion() throws IOException {
     recoverWithOldDisk(promoteWithoutStandby2());
     startStandbys(1, List.of("standby-0"));
@@ -304,7 +410,6 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
   }
 
   @Test
-  @KnownBug(ids = "KB2363", failure = "timelines after the return")
   void forgottenPromotionOfAStandbyWithEarlierRecoveriesDoesNotEndTheTimeline() throws IOException {
     SimulatedDisk.Snapshot oldDisk = recoverWithoutStandby2();
     promoteTimeline();
@@ -336,7 +441,13 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
 
   /** Raises the recovery count of standbys 0 and 1, and returns the earlier disk of standby 1. */
   private SimulatedDisk.Snapshot recoverWithoutStandby2() throws IOException {
-    storeAnnouncedCuts(STANDBYS, 0, Retention.NONE);
+    return recoverWithoutStandby2(0, () -> {});
+  }
+
+  /** Starts with the cuts up to {@code savedEpoch}, and runs {@code task} at the end. */
+  private SimulatedDisk.Snapshot recoverWithoutStandby2(long savedEpoch, Runnable task)
+      throws IOException {
+    storeAnnouncedCuts(STANDBYS, savedEpoch, Retention.NONE);
     startStandbys(1, STANDBYS);
     SimulatedDisk.Snapshot oldDisk = stopStandby2AndCopyDisk();
     for (int recoveryCount = 0; recoveryCount < 4; recoveryCount++) {
@@ -344,6 +455,7 @@ final class AbsentStandbyScenarioTest extends StandbyGroupScenario {
       List.of(0, 1).forEach(index -> sendQuery(index, new AcceptAbsence("standby-2")));
       simulation.runFor(SETTLING_DURATION);
     }
+    task.run();
     return oldDisk;
   }
 

@@ -37,7 +37,8 @@ public record PlacedConfig(ClusterConfig production, HostPlacement placement) {
     return backup
         .addBackupNodes(
             RestoreDirectory.createServicesConfig(production.clusterId(), timeline, tables), breaks)
-        .withHosts(production.hosts());
+        .withHosts(production.hosts())
+        .withPromotionId(promotionId);
   }
 
   private SourceConfig createSourceTable(SourceTopology source, UUID promotionId) {

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +148,9 @@ public final class PromotedDirectory implements PromotionTarget {
             ? getCopy().applyNewestCut(catalog, decisions)
             : getCopy().applyEarlierCut(catalog, decisions, earlierEpoch);
     ClusterConfig services =
-        getCopy().validateServices(plan, timeline, createConfigEditor(plan.breaks()));
+        getCopy()
+            .validateServices(
+                plan, timeline, createConfigEditor(/* ownerId= */ new UUID(0, 0), plan.breaks()));
     if (startsServices) {
       requireStartable(services);
     }
@@ -164,7 +167,10 @@ public final class PromotedDirectory implements PromotionTarget {
     Path configFile =
         getCopy()
             .finishPromotion(
-                catalog, promotion.getEpoch(), promotion.timeline(), createConfigEditor(breaks));
+                catalog,
+                promotion.getEpoch(),
+                promotion.timeline(),
+                createConfigEditor(promotion.ownerId(), breaks));
     PromotedConfig.addLateBreaks(configFile, breaks);
     if (startsServices) {
       startServices();
@@ -172,10 +178,10 @@ public final class PromotedDirectory implements PromotionTarget {
     return configFile.toString();
   }
 
-  private UnaryOperator<ClusterConfig> createConfigEditor(List<HistoryBreak> breaks)
+  private UnaryOperator<ClusterConfig> createConfigEditor(UUID ownerId, List<HistoryBreak> breaks)
       throws IOException {
     PromotedConfig config = new PromotedConfig(production, ports);
-    return services -> config.addBackupNodes(services, breaks);
+    return services -> config.addBackupNodes(services, breaks).withPromotionId(ownerId);
   }
 
   /** Starts the services that do not run, and waits until all accept requests. */
