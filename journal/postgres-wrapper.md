@@ -34,3 +34,5 @@ One connection to PostgreSQL 15 with a synchronous replica, 1,500 autocommit sta
 
 That misses the target of 1 ms at p99. Nothing is tuned: the server parses and plans the wrapper's statements each time. The first lead is to prepare them
 when `prepareThreshold` allows it.
+
+They are prepared now; [wrapper-speed.md](wrapper-speed.md) has the later figures.

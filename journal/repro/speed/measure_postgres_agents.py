@@ -27,7 +27,8 @@ SUMMARY_QUERY = "SELECT count(*), sum(hashtext(id || md5(payload))) FROM ledger"
 class CountingRelay:
     """Counts an agent's connections to a server, and the bytes that the server sends."""
 
-    def __init__(self, port: int, target_port: int) -> None:
+    def __init__(self, port: int, target_port: int, delay_s: float = 0) -> None:
+        self.delay_s = delay_s
         self.byte_counts: list[int] = []
         self.listener = socket.create_server(("127.0.0.1", port))
         threading.Thread(target=self.accept_connections, args=(target_port,), daemon=True).start()
@@ -46,6 +47,8 @@ class CountingRelay:
             while data := source.recv(1 << 18):
                 if index >= 0:
                     self.byte_counts[index] += len(data)
+                if self.delay_s:
+                    time.sleep(self.delay_s)
                 destination.sendall(data)
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
@@ -65,6 +68,11 @@ def run_phases(environment: Environment, arguments: argparse.Namespace) -> None:
     # Only the first shard has a relay, which would otherwise limit the load.
     sources["shard0"][0].port = environment.allocate_port()
     relay = CountingRelay(sources["shard0"][0].port, servers[0].port)
+    for server in servers if arguments.replica_round_trip_ms else []:
+        replica = PostgresServer(environment, f"{server.name}-replica").initialize_replica(server)
+        sources[server.name].append(copy.copy(replica))
+        sources[server.name][1].port = environment.allocate_port()
+        CountingRelay(sources[server.name][1].port, replica.port, arguments.replica_round_trip_ms / 2000)
     cluster = BackupCluster(environment, sources)
     text = cluster.config_file.read_text().replace('spool_directory =', 'new_base_wal_bytes = 100_000_000_000\nspool_directory =')
     cluster.config_file.write_text(text)
@@ -122,6 +130,9 @@ def run_phases(environment: Environment, arguments: argparse.Namespace) -> None:
 
     time.sleep(2)
     measure_phase("idle", lambda: sample_for(4))
+    if arguments.idle_s:
+        time.sleep(arguments.idle_s)
+        measure_phase("idle without status requests", lambda: time.sleep(10) or [0])
     properties = environment.directory / "servers.properties"
     properties.write_text(f"shardCount={len(servers)}\n" + "".join(
         f"{server.name}=jdbc:postgresql://127.0.0.1:{server.port}/postgres?user=postgres\n" for server in servers))
@@ -153,7 +164,7 @@ def run_phases(environment: Environment, arguments: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {"shards": 40, "commit-rate": 12_000, "rows-per-commit": 10, "threads-per-shard": 1, "warm-up-s": 12,
-                          "steady-s": 12, "outage-s": 10, "large-mb": 0}.items():
+                          "steady-s": 12, "outage-s": 10, "idle-s": 0, "large-mb": 0, "replica-round-trip-ms": 0}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     environment = Environment()
     try:
