@@ -4,6 +4,6 @@
 
 **Cause.** A token that exceeds S3's metadata is journaled as an intent. The put then took the context's next token, which other threads had filled again in the meantime.
 
-**Fix.** That put stores only the intent's position, which covers all that preceded the call. No run had a put without a token afterwards.
+**Fix.** That put stores only the intent's position, which covers all that preceded the call. No run had a put without a token afterwards. The Python wrapper had the same mistake, and has the same fix.
 
 **Test.** `S3TrackerTest.putStaysTrackedIfOtherThreadsFillTheContextDuringItsIntent`.

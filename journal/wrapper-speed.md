@@ -35,7 +35,8 @@ The two rows also differ in `batch.size`. The first row with lz4 and 256 KiB rea
 | Peak, one context | 0.8; 6.5, 9.2, 6.1 | Only 63,000 to 70,000/s | 21.7, 21.5, 17.8 | 5,120 | 2,660 | 7.4 to 7.7 |
 | Peak, a context for each thread | 0.7; 3.3, 2.8, 2.7 | Only 176,000 to 274,000/s | 20.3, 10.4, 10.3 | 3,600 | 590 | 7.2 to 7.6 |
 
-**The target is missed.** At a tenth, the wrappers add 0.9 to 1.4 ms to a commit's p99, 0.4 to 2.4 ms to a message's, and 0.4 to 2.0 ms to a put's. One process cannot send the peak's messages.
+**The target is missed.** At a tenth, the wrappers add 0.9 to 1.4 ms to a commit's p99, 0.4 to 2.4 ms to a message's, and 0.4 to 2.0 ms to a put's. One process cannot send the peak's messages (KB2505).
+These figures precede the observation times that the fix of KB400 has added to tokens.
 
 | Obstacle | Measurement |
 |---|---|
