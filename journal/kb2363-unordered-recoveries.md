@@ -39,7 +39,7 @@ Only the chosen rule and the mutants were run. The other verdicts are from readi
 - **A node that met one peer before a promotion's commit discarded the dropped cuts.** After a recovery, a peer that has not reported counts as lacking them, as it does when a connection opens.
 
 **Tests.** `RecoverySimulationTest` runs one to four recoveries without random nodes, each with a hold or perhaps a promotion. The last omitted node then returns while its peers run, restart, reboot or lose a disk.
-Three mutants restore the old rules. `AbsentStandbyScenarioTest` has a fixed schedule for each symptom above.
+Three mutants restore the old rules. The one that forgets the file survived rolling restarts, in which each node gets the ids from its peer, so it needs a reboot of both. `AbsentStandbyScenarioTest` has a fixed schedule for each symptom above.
 
 **Cost.** One small file, and optional fields in `Hello`, `Request`, `NodeReport`, the retention and the tick. An earlier release refuses a promoted configuration, for its new key.
 Two nodes that have omitted each other, and differ in a promotion, refuse each other until the third runs. If its disk is lost too, the operator chooses one, as status says.
