@@ -33,7 +33,7 @@ oldest missing one. As a control, Kafka was restored from 20 cuts later than the
 
 ## 42 sources on one machine
 
-Single runs on 16 cores of a shared machine, with an emulated link. All three had too little CPU time: 26 to 36 runnable threads waited on average.
+Single runs on 16 cores of a shared machine, with an emulated link. All three had too little CPU time: 28 to 36 runnable threads waited on average.
 
 | Build | Shards | Payments/s | Window, p50 / p99 / max | Cores of the shards' agents | Restored cut |
 |---|---|---|---|---|---|
