@@ -8,11 +8,13 @@ import argparse
 import contextlib
 import copy
 import os
+import re
 import signal
 import socket
 import sys
 import threading
 import time
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -53,6 +55,31 @@ class CountingRelay:
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
         source.close()
+
+
+def summarize_trace(directory: Path, start_ns: int, end_ns: int) -> str:
+    """Returns the p50 and p99 of the phases of the cuts that CROSSCUT_TRACE=1 has logged."""
+    events_by_cut: dict[int, dict[str, list[tuple[int, str]]]] = defaultdict(lambda: defaultdict(list))
+    for log in directory.glob("*.log"):
+        for stage, cut, nanos, source in re.findall(r"CutTrace - (\w+) cut (\d+) at (\d+) ns of '(.*)'", log.read_text()):
+            events_by_cut[int(cut)][stage].append((int(nanos), source))
+    samples: dict[str, list[float]] = defaultdict(list)
+    for events in events_by_cut.values():
+        if all(events[stage] for stage in ("STARTED", "REPLIED", "CLOSED", "SAVED")) and start_ns < min(events["STARTED"])[0] < end_ns:
+            started_ns, closed_ns = min(events["STARTED"])[0], min(events["CLOSED"])[0]
+            first_replies = sorted({source: nanos for nanos, source in sorted(events["REPLIED"], reverse=True)}.values())
+            for percent in (50, 90, 100):
+                samples[f"{percent}% proposed"].append((first_replies[(len(first_replies) - 1) * percent // 100] - started_ns) / 1e6)
+            samples["closed"].append((closed_ns - started_ns) / 1e6)
+            samples["most replies"].append(max(Counter(source for _, source in events["REPLIED"]).values()))
+            samples["closed to saved"].append((min(events["SAVED"])[0] - closed_ns) / 1e6)
+    return ", ".join(f"{name} {sorted(values)[len(values) // 2]:.0f} {sorted(values)[len(values) * 99 // 100]:.0f}"
+                     for name, values in samples.items())
+
+
+def read_busy_seconds() -> float:
+    fields = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
+    return (sum(fields) - fields[3] - fields[4]) / 100
 
 
 def run_phases(environment: Environment, arguments: argparse.Namespace) -> None:
@@ -144,8 +171,10 @@ def run_phases(environment: Environment, arguments: argparse.Namespace) -> None:
     with (environment.directory / "load.log").open() as log_file:
         time.sleep(arguments.warm_up_s)
         read_latencies()
+        start_ns, start_busy_s = time.monotonic_ns(), read_busy_seconds()
         measure_phase("steady", lambda: sample_for(arguments.steady_s))
-        print(" ", read_latencies())
+        end_ns = time.monotonic_ns()
+        print(" ", read_latencies(), f"; {(read_busy_seconds() - start_busy_s) * 1e9 / (end_ns - start_ns):.1f} busy cores")
         if arguments.outage_s:
             measure_phase("outage and drain", interrupt_standbys)
             time.sleep(3)
@@ -157,6 +186,7 @@ def run_phases(environment: Environment, arguments: argparse.Namespace) -> None:
     time.sleep(1)
     epoch = cluster.wait_for_new_cut()
     cluster.stop_primary_region()
+    print(summarize_trace(environment.directory, start_ns, end_ns))
     with cluster.restore_cut(epoch) as copies:
         print("restored rows are equal:", all(copies[server.name].run_sql(SUMMARY_QUERY) == server.run_sql(SUMMARY_QUERY) for server in servers))
 
