@@ -6,13 +6,15 @@ import uuid
 from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import Any
+from unittest import mock
 
 import boto3
 from botocore.exceptions import ClientError
 
 from crosscut import DependencyContext
 from crosscut.s3 import S3Tracker
-from crosscut.tokens import Item
+from crosscut.s3_journal import JournalPublisher
+from crosscut.tokens import DependencyToken, Item, Position
 
 
 @unittest.skipUnless("LEDGER_URL" in os.environ, "ApplicationTest starts the servers")
@@ -55,6 +57,23 @@ class ReplyTest(unittest.TestCase):
                 with self.subTest(name, is_deleted=is_deleted):
                     items = self.list_items(getattr(self.s3, name), **request)
                     self.assertIn(version_id, [item[0] for item in items])
+
+    def test_put_stores_its_intent_and_a_nonce_while_the_context_stays_too_large(self) -> None:
+        intent = Position(1, 0, 5)
+        tokens = []
+        with (
+            DependencyContext().make_current() as context,
+            mock.patch.object(JournalPublisher, "await_position", return_value=intent),
+        ):
+            for stream_id in range(2, 300):
+                context.add_dependency(Position(stream_id, 0, 1))
+            for _ in range(2):
+                self.s3.put_object(Bucket=self.bucket, Key="key", Body=b"1")
+                metadata = self.plain_s3.head_object(Bucket=self.bucket, Key="key")["Metadata"]
+                tokens.append(DependencyToken.decode_text(metadata["crosscut-token"][9:]))
+
+        self.assertIn(intent, tokens[0].dependencies)
+        self.assertNotEqual(tokens[0], tokens[1])
 
     def test_source_of_a_copy_has_its_time_unless_it_does_not_exist(self) -> None:
         old_id, absent_id = self.put_object(), str(uuid.uuid4())
