@@ -2,7 +2,7 @@
 
 **Found by** a link outage of five minutes on real services.
 
-**Symptom.** The link was 56% busy while 3,000 deltas of three objects each were shipped, although the server was on the same machine.
+**Symptom.** 3,000 deltas of three objects each drained at 64% of the link, although the server was on the same machine.
 
 **Cause.** The cursor knew only the next marker, so each delta cost at least one round trip. Its downloads also started only while the source thread was reading.
 

@@ -1,0 +1,9 @@
+# KB2482: one thread limits the drain of a Kafka or PostgreSQL backlog
+
+**Found by** a link outage of five minutes on real services, at a twentieth of the peak.
+
+**Symptom.** The backlog drained at 50% of a link of 1,400 Mbit/s. No cut was wrong, and no source was seeded again.
+
+**Cause.** The source thread fetches, parses and compresses the backlog, and also runs the closures. The figures are in [large-objects-and-backlogs](large-objects-and-backlogs.md).
+
+**Open.** It has no test, because it is a speed. `repro/backlog/heavy-outage.toml` shows it.
