@@ -10,7 +10,7 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | Area | Entries |
 |---|---|
 | Backup path | [shipping](shipping.md), [age-evidence](age-evidence.md), [paused-clocks](paused-clocks.md), [warm-spare](warm-spare.md), [one-writer](one-writer.md), [unreported-breaks](unreported-breaks.md), [burst-priority](burst-priority.md), [direct-frames](direct-frames.md), [protocol-details](protocol-details.md) |
-| Speed | [send-path](send-path.md), [tight-disk-loss-window](tight-disk-loss-window.md), [standby-write-path](standby-write-path.md), [segment-reuse](segment-reuse.md), [burst-page-cache](burst-page-cache.md), [slow-disk](slow-disk.md), [compression](compression.md), [wire-codec](wire-codec.md), [schemas](schemas.md), [transport-cost](transport-cost.md), [wake-ups](wake-ups.md), [standby-memory](standby-memory.md), [comparisons](comparisons.md), [final-measurements](final-measurements.md), [figures-of-earlier-releases](figures-of-earlier-releases.md), [earlier-figures](earlier-figures.md) |
+| Speed | [large-objects-and-backlogs](large-objects-and-backlogs.md), [send-path](send-path.md), [tight-disk-loss-window](tight-disk-loss-window.md), [standby-write-path](standby-write-path.md), [segment-reuse](segment-reuse.md), [burst-page-cache](burst-page-cache.md), [slow-disk](slow-disk.md), [compression](compression.md), [wire-codec](wire-codec.md), [schemas](schemas.md), [transport-cost](transport-cost.md), [wake-ups](wake-ups.md), [standby-memory](standby-memory.md), [comparisons](comparisons.md), [final-measurements](final-measurements.md), [figures-of-earlier-releases](figures-of-earlier-releases.md), [earlier-figures](earlier-figures.md) |
 | Scale | [where-the-time-goes](where-the-time-goes.md), [replica-groups](replica-groups.md), [scale-out](scale-out.md) |
 | Faults | [overload](overload.md), [separate-machines](separate-machines.md), [fault-recovery](fault-recovery.md), [log-damage](log-damage.md), [failed-fsync](failed-fsync.md), [source-damage](source-damage.md), [lost-cuts](lost-cuts.md), [stale-reports](stale-reports.md), [reconnection](reconnection.md), [slow-receivers](slow-receivers.md), [listeners-and-names](listeners-and-names.md) |
 | Life cycle | [generations](generations.md), [compaction](compaction.md), [compaction-pacing](compaction-pacing.md), [tight-disks](tight-disks.md), [compaction-throughput](compaction-throughput.md), [seeding-speed](seeding-speed.md), [verify-speed](verify-speed.md), [source-trimming](source-trimming.md), [catalog-time](catalog-time.md), [topology-changes](topology-changes.md) |
