@@ -1,5 +1,7 @@
 package io.crosscut.s3.bucket;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.s3.S3Config;
@@ -7,23 +9,26 @@ import io.crosscut.s3client.VersionReference;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
-import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.GetBucketVersioningResponse;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** One bucket, through whichever of its endpoints answers. Thread-safe. */
@@ -42,7 +47,7 @@ public final class Bucket implements Closeable {
   }
 
   private interface ReplyReader<T> {
-    T readReply(ResponseInputStream<GetObjectResponse> content) throws IOException;
+    T readReply(ResponseInputStream<SdkHttpResponse> content) throws IOException;
   }
 
   /**
@@ -125,13 +130,21 @@ public final class Bucket implements Closeable {
 
   private final S3Config config;
   private final Endpoints endpoints;
+
+  /** By the SDK's client of the same endpoint. */
+  private final IdentityHashMap<S3Client, ObjectClient> objectClients = new IdentityHashMap<>();
+
   private volatile AwsCredentials credentials;
 
   public Bucket(S3Config config, Duration timeout) throws IOException {
     this.config = config;
     credentials = S3Clients.readCredentials(config.credentialsFile());
-    endpoints =
-        new Endpoints(config, S3Clients.createClients(config, () -> credentials, timeout), timeout);
+    List<S3Client> clients = S3Clients.createClients(config, () -> credentials, timeout);
+    Iterator<S3Client> endpointClients = clients.iterator();
+    for (ObjectClient client : S3Clients.createObjectClients(config, () -> credentials, timeout)) {
+      objectClients.put(endpointClients.next(), client);
+    }
+    endpoints = new Endpoints(config, clients, timeout);
   }
 
   public String getName() {
@@ -185,16 +198,7 @@ public final class Bucket implements Closeable {
   public Optional<Description> describeVersion(String key, @Nullable String versionId)
       throws IOException {
     try {
-      HeadObjectResponse response = sendHeadRequest(key, versionId);
-      return Optional.of(
-          new Description(
-              new ObjectVersion(
-                  key,
-                  VersionListing.getVersionId(response.versionId()),
-                  response.lastModified().getEpochSecond(),
-                  response.contentLength(),
-                  false),
-              response.metadata()));
+      return Optional.of(parseDescription(key, sendHeadRequest(key, versionId)));
     } catch (RefusedException e) {
       if (e.isAbsence()) {
         return e.describeDeleteMarker(key);
@@ -229,12 +233,7 @@ public final class Bucket implements Closeable {
               "read '" + key + "'",
               client ->
                   consumeReply(
-                      client.getObject(
-                          request ->
-                              request
-                                  .bucket(getName())
-                                  .key(key)
-                                  .checksumMode(ChecksumMode.ENABLED)),
+                      getObjectClient(client).getObject(key, null, null),
                       content -> cacheValue(key, content, values))));
     } catch (RefusedException e) {
       if (e.isAbsence()) {
@@ -251,11 +250,11 @@ public final class Bucket implements Closeable {
   }
 
   public ObjectHeader readHeader(ObjectVersion version) throws IOException {
-    Optional<HeadObjectResponse> response = headObject(version.key(), version.versionId());
+    Optional<SdkHttpResponse> response = headObject(version.key(), version.versionId());
     if (response.isEmpty()) {
       throw explainAbsence(version);
     }
-    return ObjectHeader.fromResponse(response.get().sdkHttpResponse());
+    return ObjectHeader.fromResponse(response.get());
   }
 
   /**
@@ -294,20 +293,15 @@ public final class Bucket implements Closeable {
     Request<T> download =
         client ->
             consumeReply(
-                client.getObject(
-                    request ->
-                        request
-                            .bucket(getName())
-                            .key(version.key())
-                            .versionId(version.versionId())
-                            .checksumMode(isWhole ? ChecksumMode.ENABLED : null)
-                            .range(
-                                isWhole ? null : "bytes=" + offset + "-" + (offset + length - 1))),
+                getObjectClient(client)
+                    .getObject(
+                        version.key(),
+                        version.versionId(),
+                        isWhole ? null : "bytes=" + offset + "-" + (offset + length - 1)),
                 content -> {
                   verifyReply(version, length, content.response());
                   T result =
-                      reader.readContent(
-                          ObjectHeader.fromResponse(content.response().sdkHttpResponse()), content);
+                      reader.readContent(ObjectHeader.fromResponse(content.response()), content);
                   requireEnd(content);
                   return result;
                 });
@@ -322,31 +316,56 @@ public final class Bucket implements Closeable {
   @Override
   public void close() {
     endpoints.close();
+    objectClients.values().forEach(ObjectClient::close);
   }
 
-  private Description cacheValue(
-      String key, ResponseInputStream<GetObjectResponse> content, ValueCache values)
-      throws IOException {
-    GetObjectResponse response = content.response();
-    if (response.contentLength() == null || response.lastModified() == null) {
-      throw new IOException("the reply lacks Content-Length or Last-Modified");
-    }
-    ObjectVersion version =
+  private ObjectClient getObjectClient(S3Client client) {
+    return requireNonNull(objectClients.get(client));
+  }
+
+  private static Description parseDescription(String key, SdkHttpResponse head) throws IOException {
+    Map<String, String> metadata = new HashMap<>();
+    head.forEachHeader(
+        (name, values) -> {
+          int prefixLength = ObjectHeader.METADATA_PREFIX.length();
+          if (name.regionMatches(true, 0, ObjectHeader.METADATA_PREFIX, 0, prefixLength)) {
+            metadata.put(name.substring(prefixLength), values.getFirst());
+          }
+        });
+    return new Description(
         new ObjectVersion(
             key,
-            VersionListing.getVersionId(response.versionId()),
-            response.lastModified().getEpochSecond(),
-            response.contentLength(),
-            false);
+            VersionListing.getVersionId(head.firstMatchingHeader("x-amz-version-id").orElse(null)),
+            parseHeader(head, "Last-Modified", Bucket::parseSecond),
+            parseHeader(head, "Content-Length", Long::parseLong),
+            false),
+        metadata);
+  }
+
+  private static long parseHeader(SdkHttpResponse head, String name, ToLongFunction<String> parser)
+      throws IOException {
+    String value = head.firstMatchingHeader(name).orElse("");
+    try {
+      return parser.applyAsLong(value);
+    } catch (DateTimeException | NumberFormatException e) {
+      throw new IOException("the reply's header %s is '%s'".formatted(name, value), e);
+    }
+  }
+
+  private static Description cacheValue(
+      String key, ResponseInputStream<SdkHttpResponse> content, ValueCache values)
+      throws IOException {
+    Description description = parseDescription(key, content.response());
+    ObjectVersion version = description.version();
     if (version.size() > MAX_INLINE_BYTES) {
       content.abort();
     } else {
       byte[] value =
-          ObjectHeader.fromResponse(response.sdkHttpResponse()).readValue(content, version.size());
+          ObjectHeader.fromResponse(content.response()).readValue(content, version.size());
       requireEnd(content);
       values.addValue(version, value);
     }
-    return new Description(version, response.metadata());
+    return description;
   }
 
   private static long parseSecond(String httpDate) {
@@ -354,7 +373,7 @@ public final class Bucket implements Closeable {
   }
 
   private static <T> T consumeReply(
-      ResponseInputStream<GetObjectResponse> content, ReplyReader<T> reader) throws IOException {
+      ResponseInputStream<SdkHttpResponse> content, ReplyReader<T> reader) throws IOException {
     try {
       return reader.readReply(content);
     } catch (IOException | RuntimeException e) {
@@ -364,7 +383,7 @@ public final class Bucket implements Closeable {
     }
   }
 
-  /** The SDK compares the checksum at the end of the content. */
+  /** The checksum is compared at the end of the content. */
   private static void requireEnd(InputStream content) throws IOException {
     if (content.read() >= 0) {
       throw new IOException("the reply is longer than its Content-Length");
@@ -373,18 +392,20 @@ public final class Bucket implements Closeable {
   }
 
   /** The version "null" is overwritten while versioning is suspended. */
-  private void verifyReply(ObjectVersion version, long length, GetObjectResponse response)
+  private void verifyReply(ObjectVersion version, long length, SdkHttpResponse response)
       throws IOException {
     if (version.versionId().equals(VersionReference.NULL_VERSION_ID)
-        && response.lastModified().getEpochSecond() != version.modifiedSecond()) {
+        && parseHeader(response, "Last-Modified", Bucket::parseSecond)
+            != version.modifiedSecond()) {
       throw describeLoss(version);
     }
-    if (response.contentLength() != length) {
-      throw new IOException("the reply has " + response.contentLength() + " bytes, not " + length);
+    long contentBytes = parseHeader(response, "Content-Length", Long::parseLong);
+    if (contentBytes != length) {
+      throw new IOException("the reply has " + contentBytes + " bytes, not " + length);
     }
   }
 
-  private Optional<HeadObjectResponse> headObject(String key, @Nullable String versionId)
+  private Optional<SdkHttpResponse> headObject(String key, @Nullable String versionId)
       throws IOException {
     try {
       return Optional.of(sendHeadRequest(key, versionId));
@@ -396,12 +417,11 @@ public final class Bucket implements Closeable {
     }
   }
 
-  private HeadObjectResponse sendHeadRequest(String key, @Nullable String versionId)
+  private SdkHttpResponse sendHeadRequest(String key, @Nullable String versionId)
       throws IOException {
     return sendRead(
         "read the metadata of '" + key + "'",
-        client ->
-            client.headObject(request -> request.bucket(getName()).key(key).versionId(versionId)));
+        client -> getObjectClient(client).headObject(key, versionId));
   }
 
   private IOException explainAbsence(ObjectVersion version) throws IOException {

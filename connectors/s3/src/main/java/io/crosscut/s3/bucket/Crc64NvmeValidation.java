@@ -1,24 +1,20 @@
 package io.crosscut.s3.bucket;
 
 import java.io.InputStream;
-import java.util.Optional;
-import software.amazon.awssdk.core.interceptor.Context;
-import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
-import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.SdkHttpResponse;
 
 /**
  * Compares a whole object with its CRC64NVME, the default checksum of AWS. The SDK skips that
  * algorithm unless its native library is installed.
  */
-final class Crc64NvmeValidation implements ExecutionInterceptor {
+final class Crc64NvmeValidation {
   private static final long REFLECTED_POLYNOMIAL = 0x9A6C9329AC4BC9B5L;
   private static final long[] TABLE = createTable();
 
-  @Override
-  public Optional<InputStream> modifyHttpResponseContent(
-      Context.ModifyHttpResponse execution, ExecutionAttributes attributes) {
-    return ValidatingStream.wrapContent(execution, "CRC64NVME", Crc::new)
-        .or(execution::responseBody);
+  private Crc64NvmeValidation() {}
+
+  static InputStream wrapContent(SdkHttpResponse head, InputStream content) {
+    return ValidatingStream.wrapContent(head, content, "CRC64NVME", Crc::new);
   }
 
   private static long[] createTable() {
@@ -46,8 +42,8 @@ final class Crc64NvmeValidation implements ExecutionInterceptor {
     }
 
     @Override
-    public long[] getWords() {
-      return new long[] {~remainder};
+    public byte[] getChecksum() {
+      return ValidatingStream.encodeWords(~remainder);
     }
   }
 }

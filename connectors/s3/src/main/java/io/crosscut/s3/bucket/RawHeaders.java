@@ -16,6 +16,8 @@ import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
+import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.config.CharCodingConfig;
@@ -61,19 +63,21 @@ public final class RawHeaders implements SdkHttpClient {
 
   private synchronized CloseableHttpClient getRawClient() {
     if (rawClient == null) {
-      rawClient = createRawClient();
+      rawClient = createRawClient(tls, timeout);
     }
     return rawClient;
   }
 
-  private CloseableHttpClient createRawClient() {
+  static CloseableHttpClient createRawClient(SSLContext tls, Duration timeout) {
     return HttpClients.createMinimal(
         PoolingHttpClientConnectionManagerBuilder.create()
             .setConnectionFactory(
                 ManagedHttpClientConnectionFactory.builder()
                     .charCodingConfig(CharCodingConfig.custom().setCharset(ISO_8859_1).build())
                     .build())
-            .setTlsSocketStrategy(new DefaultClientTlsStrategy(tls))
+            .setTlsSocketStrategy(
+                new DefaultClientTlsStrategy(
+                    tls, HostnameVerificationPolicy.CLIENT, new DefaultHostnameVerifier()))
             .setDefaultConnectionConfig(
                 ConnectionConfig.custom()
                     .setConnectTimeout(Timeout.of(timeout))
@@ -157,16 +161,20 @@ public final class RawHeaders implements SdkHttpClient {
     return request;
   }
 
-  private static HttpExecuteResponse convertResponse(ClassicHttpResponse response)
-      throws IOException {
+  static SdkHttpResponse convertHead(ClassicHttpResponse response) {
     SdkHttpResponse.Builder head = SdkHttpResponse.builder().statusCode(response.getCode());
     for (Header header : response.getHeaders()) {
       head.appendHeader(header.getName(), header.getValue());
     }
+    return head.build();
+  }
+
+  private static HttpExecuteResponse convertResponse(ClassicHttpResponse response)
+      throws IOException {
     byte[] body =
         response.getEntity() == null ? new byte[0] : EntityUtils.toByteArray(response.getEntity());
     return HttpExecuteResponse.builder()
-        .response(head.build())
+        .response(convertHead(response))
         .responseBody(AbortableInputStream.create(new ByteArrayInputStream(body)))
         .build();
   }

@@ -83,10 +83,25 @@ final class S3Clients {
                                 .retryStrategy(AwsRetryStrategy.doNotRetry())
                                 .addExecutionInterceptor(new ListingOrder())
                                 .addExecutionInterceptor(new ExcludedPrefixes())
-                                .addExecutionInterceptor(new Crc64NvmeValidation())
-                                .addExecutionInterceptor(new XxHashValidation())
                                 .addExecutionInterceptor(new RawHeaders.DefaultRemover()))
                     .build())
+        .toList();
+  }
+
+  /** Returns a client for each endpoint. */
+  static List<ObjectClient> createObjectClients(
+      S3Config config, AwsCredentialsProvider credentials, Duration timeout) throws IOException {
+    SSLContext tls =
+        createTlsContext(config.caFile() == null ? null : readTrustManagers(config.caFile()));
+    return config.endpoints().stream()
+        .map(
+            endpoint ->
+                new ObjectClient(
+                    config,
+                    URI.create(endpoint),
+                    credentials,
+                    RawHeaders.createRawClient(tls, timeout),
+                    timeout))
         .toList();
   }
 

@@ -5,24 +5,23 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.function.Supplier;
-import software.amazon.awssdk.core.interceptor.Context;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.SdkHttpResponse;
 
 /** Throws at the end of an object's content if its checksum differs. */
 final class ValidatingStream extends InputStream {
   interface Digest {
     void addBytes(byte[] bytes, int offset, int length);
 
-    /** Returns the checksum, with its most significant word first. */
-    long[] getWords();
+    byte[] getChecksum();
   }
 
   private final InputStream content;
   private final String algorithm;
   private final Digest digest;
   private final String expected;
+  private @Nullable String actual;
 
   private ValidatingStream(InputStream content, String algorithm, Digest digest, String expected) {
     this.content = content;
@@ -31,25 +30,22 @@ final class ValidatingStream extends InputStream {
     this.expected = expected;
   }
 
-  /** Returns a stream if the reply has a whole object, and its checksum of {@code algorithm}. */
-  static Optional<InputStream> wrapContent(
-      Context.ModifyHttpResponse execution, String algorithm, Supplier<Digest> digests) {
-    if (!(execution.request() instanceof GetObjectRequest)
-        || execution.httpResponse().statusCode() != 200) {
-      return Optional.empty();
-    }
-    return execution
-        .httpResponse()
-        .firstMatchingHeader("x-amz-checksum-" + algorithm.toLowerCase(Locale.ROOT))
+  /** Returns {@code content}, of a whole object, unless the reply has that algorithm's checksum. */
+  static InputStream wrapContent(
+      SdkHttpResponse head, InputStream content, String algorithm, Supplier<Digest> digests) {
+    return head.firstMatchingHeader("x-amz-checksum-" + algorithm.toLowerCase(Locale.ROOT))
         // A multipart upload can have a checksum of its parts' checksums, followed by their count.
         .filter(expected -> !expected.contains("-"))
-        .flatMap(
-            expected ->
-                execution
-                    .responseBody()
-                    .map(
-                        content ->
-                            new ValidatingStream(content, algorithm, digests.get(), expected)));
+        .<InputStream>map(
+            expected -> new ValidatingStream(content, algorithm, digests.get(), expected))
+        .orElse(content);
+  }
+
+  /** Encodes a checksum whose most significant word is first. */
+  static byte[] encodeWords(long... words) {
+    ByteBuffer checksum = ByteBuffer.allocate(words.length * Long.BYTES);
+    checksum.asLongBuffer().put(words);
+    return checksum.array();
   }
 
   @Override
@@ -65,10 +61,10 @@ final class ValidatingStream extends InputStream {
       digest.addBytes(bytes, offset, byteCount);
       return byteCount;
     }
-    long[] words = digest.getWords();
-    ByteBuffer checksum = ByteBuffer.allocate(words.length * Long.BYTES);
-    checksum.asLongBuffer().put(words);
-    String actual = Base64.getEncoder().encodeToString(checksum.array());
+    // Reading some checksums resets them, and a caller can read the end twice.
+    if (actual == null) {
+      actual = Base64.getEncoder().encodeToString(digest.getChecksum());
+    }
     if (!actual.equals(expected)) {
       throw new IOException(
           "the content has the %s %s, not %s".formatted(algorithm, actual, expected));

@@ -6,13 +6,11 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.InputStream;
-import java.util.Optional;
-import software.amazon.awssdk.core.interceptor.Context;
-import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
-import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import java.util.Map;
+import software.amazon.awssdk.http.SdkHttpResponse;
 
 /** Compares a whole object with its XXHASH checksum, which the SDK leaves to a native library. */
-final class XxHashValidation implements ExecutionInterceptor {
+final class XxHashValidation {
   private record XxHash(HashStream64 stream) implements ValidatingStream.Digest {
     @Override
     public void addBytes(byte[] bytes, int offset, int length) {
@@ -20,27 +18,34 @@ final class XxHashValidation implements ExecutionInterceptor {
     }
 
     @Override
-    public long[] getWords() {
+    public byte[] getChecksum() {
       if (stream instanceof HashStream128 wide) {
         HashValue128 hash = wide.get();
-        return new long[] {hash.getMostSignificantBits(), hash.getLeastSignificantBits()};
+        return ValidatingStream.encodeWords(
+            hash.getMostSignificantBits(), hash.getLeastSignificantBits());
       }
-      return new long[] {stream.getAsLong()};
+      return ValidatingStream.encodeWords(stream.getAsLong());
     }
   }
 
-  @Override
-  public Optional<InputStream> modifyHttpResponseContent(
-      Context.ModifyHttpResponse execution, ExecutionAttributes attributes) {
-    return wrapContent(execution, "XXHASH64", Hashing.xxh64())
-        .or(() -> wrapContent(execution, "XXHASH3", Hashing.xxh3_64()))
-        .or(() -> wrapContent(execution, "XXHASH128", Hashing.xxh3_128()))
-        .or(execution::responseBody);
-  }
+  private static final Map<String, Hasher64> HASHERS_BY_ALGORITHM =
+      Map.of(
+          "XXHASH64",
+          Hashing.xxh64(),
+          "XXHASH3",
+          Hashing.xxh3_64(),
+          "XXHASH128",
+          Hashing.xxh3_128());
 
-  private static Optional<InputStream> wrapContent(
-      Context.ModifyHttpResponse execution, String algorithm, Hasher64 hasher) {
-    return ValidatingStream.wrapContent(
-        execution, algorithm, () -> new XxHash(hasher.hashStream()));
+  private XxHashValidation() {}
+
+  static InputStream wrapContent(SdkHttpResponse head, InputStream original) {
+    InputStream content = original;
+    for (Map.Entry<String, Hasher64> entry : HASHERS_BY_ALGORITHM.entrySet()) {
+      content =
+          ValidatingStream.wrapContent(
+              head, content, entry.getKey(), () -> new XxHash(entry.getValue().hashStream()));
+    }
+    return content;
   }
 }

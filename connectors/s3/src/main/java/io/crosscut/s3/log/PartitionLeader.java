@@ -46,9 +46,12 @@ final class PartitionLeader {
     long startNanos = System.nanoTime();
     while (true) {
       try {
-        ClusterLayout layout = client.refreshLayout(List.of(partition.topic()));
+        long offset =
+            client.readFromConfirmedLeaders(
+                List.of(partition.topic()), () -> client.readOffset(partition, kind));
+        ClusterLayout layout = client.getLayout();
         return new Answer(
-            client.readOffset(partition, kind),
+            offset,
             layout.getLeaderBroker(partition),
             layout.getTopic(partition.topic()).id().getLeastSignificantBits());
       } catch (InterruptedIOException e) {
