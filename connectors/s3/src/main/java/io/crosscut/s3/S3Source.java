@@ -23,6 +23,7 @@ import io.crosscut.s3.cut.HistoryComparison;
 import io.crosscut.s3.cut.MarkerBuilder;
 import io.crosscut.s3.cut.SnapshotListing;
 import io.crosscut.s3.cut.SourceConnection;
+import io.crosscut.s3.cut.UnreadableObjects;
 import io.crosscut.s3.cut.VersionIndex;
 import io.crosscut.s3.log.MarkerLog;
 import io.crosscut.s3.log.MarkerNode;
@@ -159,6 +160,7 @@ final class S3Source
             source.bucket(),
             objects,
             new HistoryComparison(source, progress),
+            new UnreadableObjects(source, root, progress),
             S3Position.createPosition(names, root, progress).toMarker(0),
             generation);
     closeBuilder();
@@ -348,13 +350,16 @@ final class S3Source
       if (snapshotListing != null && !snapshotListing.isFinished()) {
         throw new IOException("the snapshot of bucket '" + config.bucket() + "' is not read yet");
       }
+      snapshotBuilder.includeUnreadableObjects();
       builder = snapshotBuilder;
       snapshotBuilder = null;
     } else {
       Progress progress = getConnection().markers().readNode(node).progress();
       VersionIndex index =
           new VersionIndex(progress.listing().listedSecond(), progress.maxSecond());
-      builder = new MarkerBuilder(getConnection(), node, progress, index);
+      MarkerBuilder created = new MarkerBuilder(getConnection(), node, progress, index);
+      created.includeUnreadableObjects();
+      builder = created;
     }
     return builder;
   }

@@ -193,7 +193,8 @@ public final class Bucket implements Closeable {
 
   /**
    * Describes a version, or the newest one if {@code versionId} is null. The result is empty if
-   * that is absent, or a delete marker that the reply does not identify.
+   * that is absent, has a customer-provided key, or is a delete marker that the reply does not
+   * identify.
    */
   public Optional<Description> describeVersion(String key, @Nullable String versionId)
       throws IOException {
@@ -202,6 +203,9 @@ public final class Bucket implements Closeable {
     } catch (RefusedException e) {
       if (e.isAbsence()) {
         return e.describeDeleteMarker(key);
+      }
+      if (isCausedByEncryption(e, key, versionId)) {
+        return Optional.empty();
       }
       throw e;
     }
@@ -269,6 +273,9 @@ public final class Bucket implements Closeable {
       if (e.isAbsence()) {
         return e.getStatusCode() == 405 || e.isDeleteMarker();
       }
+      if (isCausedByEncryption(e, key, versionId)) {
+        return true;
+      }
       throw e;
     }
   }
@@ -317,6 +324,22 @@ public final class Bucket implements Closeable {
   public void close() {
     endpoints.close();
     objectClients.values().forEach(ObjectClient::close);
+  }
+
+  /** The reply to a HEAD has no error code, so this repeats the request as a GET. */
+  private boolean isCausedByEncryption(
+      RefusedException refusal, String key, @Nullable String versionId) throws IOException {
+    try {
+      return refusal.getStatusCode() == 400
+          && sendRead(
+              "read '" + key + "'",
+              client -> {
+                getObjectClient(client).getObject(key, versionId, null).abort();
+                return false;
+              });
+    } catch (RefusedException e) {
+      return e.isContentUnreadable();
+    }
   }
 
   private ObjectClient getObjectClient(S3Client client) {

@@ -129,6 +129,8 @@ final class ObjectClient {
                         .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
             .request();
     HttpUriRequestBase request = new HttpUriRequestBase(signed.method().name(), signed.getUri());
+    // As in the SDK, this keeps a proxy from merging the slashes. It does not affect the signature.
+    request.setPath(request.getPath().replace("//", "/%2F"));
     request.setConfig(requestConfig);
     signed.forEachHeader((name, values) -> values.forEach(value -> request.addHeader(name, value)));
     ClassicHttpResponse response = httpClient.executeOpen(HttpHost.create(endpoint), request, null);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -51,13 +52,15 @@ final class KeyResolver {
    * @param redundantMarkers the entries that are delete markers above no object. A lifecycle rule
    *     can remove those at any age
    * @param unlistedMarkers the entries that are delete markers, and may be redundant
+   * @param unreadableObjects each has an entry that deletes its key instead
    */
   record Resolution(
       List<Entry> entries,
       Map<ObjectVersion, DependencyToken> metadataTokens,
       Set<String> missingIds,
       Set<ObjectVersion> redundantMarkers,
-      Set<ObjectVersion> unlistedMarkers) {}
+      Set<ObjectVersion> unlistedMarkers,
+      List<ObjectVersion> unreadableObjects) {}
 
   private final Bucket bucket;
   private final VersionIndex index;
@@ -78,7 +81,8 @@ final class KeyResolver {
             new HashMap<>(),
             new HashSet<>(request.versionIds()),
             new HashSet<>(),
-            new HashSet<>());
+            new HashSet<>(),
+            new ArrayList<>());
   }
 
   /**
@@ -94,7 +98,7 @@ final class KeyResolver {
       versions = resolver.describeVersions(prefetcher);
     } catch (RefusedException e) {
       // A false token can name an invalid key. The listing tells whether the version exists.
-      if (e.getStatusCode() != 400) {
+      if (e.getStatusCode() != 400 && !e.isContentUnreadable()) {
         throw e;
       }
     }
@@ -111,6 +115,7 @@ final class KeyResolver {
       throws IOException {
     KeyResolver resolver = new KeyResolver(bucket, index, request);
     resolver.listVersions();
+    resolver.replaceUnreadableObjects();
     return resolver.readTokens();
   }
 
@@ -177,6 +182,27 @@ final class KeyResolver {
             || index.containsVersion(marker);
     long second = Math.min(marker.modifiedSecond(), newest.modifiedSecond());
     return isRecent ? new ObjectVersion(marker.key(), versionId, second, 0, true) : null;
+  }
+
+  /** A listing also shows the objects whose content and metadata the server withholds. */
+  private void replaceUnreadableObjects() throws IOException {
+    for (ListIterator<Entry> entries = resolution.entries().listIterator(); entries.hasNext(); ) {
+      Entry entry = entries.next();
+      ObjectVersion version = entry.version();
+      boolean isRead =
+          !entry.isSuperseded() || !request.journaledIds().contains(version.versionId());
+      if (isRead && !version.isDeleteMarker() && bucket.isContentUnreadable(version)) {
+        // An older version must not pass for the key's state.
+        ObjectVersion deletion =
+            new ObjectVersion(
+                version.key(), version.versionId(), version.modifiedSecond(), 0, true);
+        entries.set(new Entry(deletion, entry.isSuperseded()));
+        resolution.redundantMarkers().add(deletion);
+        if (!entry.isSuperseded()) {
+          resolution.unreadableObjects().add(version);
+        }
+      }
+    }
   }
 
   private Resolution readTokens() throws IOException {

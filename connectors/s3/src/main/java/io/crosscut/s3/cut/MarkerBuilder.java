@@ -109,6 +109,14 @@ public final class MarkerBuilder implements AutoCloseable {
     requiredJournalOffset = progress.journalOffset();
   }
 
+  /** Call it before the first marker, and after the end of a snapshot that the tip is from. */
+  public void includeUnreadableObjects() throws IOException {
+    Link first = UnreadableObjects.findFirstNode(connection, getTip());
+    if (!first.equals(getTip())) {
+      path.add(first);
+    }
+  }
+
   public Link getTip() {
     return path.getLast();
   }

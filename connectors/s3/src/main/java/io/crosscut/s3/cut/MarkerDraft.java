@@ -195,6 +195,9 @@ final class MarkerDraft {
       entries.addAll(resolution.entries());
       redundantMarkers.addAll(resolution.redundantMarkers());
       redundantMarkers.addAll(resolution.unlistedMarkers());
+      for (ObjectVersion version : resolution.unreadableObjects()) {
+        dependencies.addDependency(UnreadableObjects.reportObject(names, version));
+      }
       metadataTokens.putAll(resolution.metadataTokens());
       request.versionIds().stream()
           .filter(versionId -> !resolution.missingIds().contains(versionId))

@@ -109,6 +109,21 @@ public final class MarkerLog {
     }
   }
 
+  /** Returns the first node whose parent is {@code parent}. */
+  public Optional<Link> findFirstChild(Link parent) throws IOException {
+    long endOffset = reader.readEndOffset();
+    for (long offset = parent.offset() + 1; offset < endOffset; ) {
+      Batch batch = reader.readBatch(offset, endOffset);
+      for (TopicRecord record : batch.records()) {
+        if (parent.equals(MarkerNode.decodeNode(record.value()).parent())) {
+          return Optional.of(new Link(record.offset(), computeHash(record.value())));
+        }
+      }
+      offset = batch.endOffset();
+    }
+    return Optional.empty();
+  }
+
   /** Returns the nodes after {@code start} up to {@code end}, which must descend from it. */
   public Deque<Link> findPath(Link start, Link end) throws IOException {
     Deque<Link> path = new ArrayDeque<>();

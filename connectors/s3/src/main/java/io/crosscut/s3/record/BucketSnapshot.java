@@ -16,6 +16,7 @@ import io.crosscut.s3.bucket.Retries;
 import io.crosscut.s3.bucket.ValueCache;
 import io.crosscut.s3.cut.HistoryComparison;
 import io.crosscut.s3.cut.SnapshotListing;
+import io.crosscut.s3.cut.UnreadableObjects;
 import io.crosscut.s3.log.MarkerNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,6 +35,7 @@ public final class BucketSnapshot implements SourceSnapshot {
 
   private final SnapshotListing listing;
   private final HistoryComparison comparison;
+  private final UnreadableObjects unreadableObjects;
   private final RecordFetcher fetcher;
   private final Marker marker;
 
@@ -48,11 +50,13 @@ public final class BucketSnapshot implements SourceSnapshot {
       Bucket bucket,
       SnapshotListing listing,
       HistoryComparison comparison,
+      UnreadableObjects unreadableObjects,
       Marker marker,
       long generation)
       throws IOException {
     this.listing = listing;
     this.comparison = comparison;
+    this.unreadableObjects = unreadableObjects;
     this.marker = marker;
     fetcher =
         new RecordFetcher(
@@ -81,7 +85,7 @@ public final class BucketSnapshot implements SourceSnapshot {
     }
     startFetches();
     for (long byteCount = 0; byteCount < maxBytes && !fetcher.isEmpty(); startFetches()) {
-      int recordBytes = fetcher.emitRecord(sink);
+      int recordBytes = fetcher.emitRecord(sink, unreadableObjects::addObject);
       if (recordBytes == 0) {
         return false;
       }
@@ -89,7 +93,8 @@ public final class BucketSnapshot implements SourceSnapshot {
     }
     return fetcher.isEmpty()
         && listing.isFinished()
-        && Retries.retryFor(Retries.RESTART_DURATION, comparison::advanceComparison);
+        && Retries.retryFor(Retries.RESTART_DURATION, comparison::advanceComparison)
+        && Retries.retryFor(Retries.RESTART_DURATION, unreadableObjects::appendNode);
   }
 
   @Override

@@ -4,7 +4,9 @@ import io.crosscut.connector.source.BlobSpool;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.connector.source.SourceCursor;
+import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.s3.S3Position;
+import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.cut.SourceConnection;
 import io.crosscut.s3.log.MarkerLog;
 import io.crosscut.s3.log.MarkerNode;
@@ -75,7 +77,7 @@ public final class RecordCursor implements SourceCursor {
               .formatted(delta.epoch, marker.epoch()));
     }
     for (long byteCount = 0; delta.pendingRecordCount > 0; startFetches()) {
-      int recordBytes = byteCount < maxBytes ? fetcher.emitRecord(sink) : 0;
+      int recordBytes = byteCount < maxBytes ? fetcher.emitRecord(sink, this::requestReseed) : 0;
       if (recordBytes == 0) {
         return false;
       }
@@ -105,6 +107,13 @@ public final class RecordCursor implements SourceCursor {
   @Override
   public BlobSpool openBlobSpool() {
     return fetcher.openSpool();
+  }
+
+  /** A closed marker cannot omit its record any more, but a snapshot can. */
+  private void requestReseed(ObjectVersion unreadable) throws SourceTrimmedException {
+    fetcher.close();
+    throw new SourceTrimmedException(
+        unreadable.describeVersion() + " is archived, or has a customer-provided key");
   }
 
   private void startFetches() throws IOException {

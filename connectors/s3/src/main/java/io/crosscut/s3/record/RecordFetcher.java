@@ -7,6 +7,7 @@ import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.s3.bucket.Bucket;
+import io.crosscut.s3.bucket.Bucket.RefusedException;
 import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.bucket.Retries;
 import io.crosscut.s3.bucket.ValueCache;
@@ -44,6 +45,10 @@ final class RecordFetcher implements BlobSpool {
 
   /** The rounds of a closure run on the waiting thread. */
   private static final Duration MAX_WAIT = Duration.ofMillis(2);
+
+  interface UnreadableHandler {
+    void handleVersion(ObjectVersion version) throws IOException;
+  }
 
   private record Fetch(ObjectVersion version, UUID blobId, CompletableFuture<ByteWriter> record) {}
 
@@ -97,8 +102,11 @@ final class RecordFetcher implements BlobSpool {
     startDownloads();
   }
 
-  /** Passes the oldest record to {@code sink}, and returns its size; 0 if it is not ready soon. */
-  int emitRecord(RecordSink sink) throws IOException {
+  /**
+   * Passes the oldest record to {@code sink}, and returns its size; 0 if it is not ready soon. If
+   * the server withholds its content, it passes the version to {@code unreadable}, and returns 1.
+   */
+  int emitRecord(RecordSink sink, UnreadableHandler unreadable) throws IOException {
     Fetch fetch = pendingFetches.getFirst();
     ByteWriter record;
     try {
@@ -106,8 +114,12 @@ final class RecordFetcher implements BlobSpool {
     } catch (TimeoutException e) {
       return 0;
     } catch (ExecutionException e) {
-      close();
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+      if (!(e.getCause() instanceof RefusedException refusal && refusal.isContentUnreadable())) {
+        close();
+        throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+      }
+      unreadable.handleVersion(fetch.version);
+      record = null;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for an object");
@@ -115,6 +127,12 @@ final class RecordFetcher implements BlobSpool {
     var _ = pendingFetches.removeFirst();
     if (!isBlob(fetch.version)) {
       releaseValue(fetch.version);
+    }
+    if (record == null) {
+      if (isBlob(fetch.version)) {
+        releaseBlob(fetch.blobId);
+      }
+      return 1;
     }
     sink.acceptRecord(0, record.getArray(), 0, record.getSize());
     return record.getSize();

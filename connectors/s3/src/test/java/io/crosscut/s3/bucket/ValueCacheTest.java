@@ -2,6 +2,8 @@ package io.crosscut.s3.bucket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ValueCacheTest {
@@ -21,6 +23,22 @@ class ValueCacheTest {
 
     assertThat(cache.takeValue(createVersion(0, 100))).isEmpty();
     assertThat(cache.takeValue(createVersion(1, 100))).isPresent();
+  }
+
+  @Test
+  void reusedPagesReturnEachValueUnchanged() {
+    ValueCache cache = new ValueCache();
+    Random random = new Random(1);
+    for (int length : List.of(20_000, 1, 4096, 4097, 8191)) {
+      byte[][] values = new byte[2][length];
+      for (int index = 0; index < values.length; index++) {
+        random.nextBytes(values[index]);
+        cache.addValue(createVersion(index, 1), values[index]);
+      }
+
+      assertThat(cache.takeValue(createVersion(0, 1)).orElseThrow()).isEqualTo(values[0]);
+      assertThat(cache.takeValue(createVersion(1, 1)).orElseThrow()).isEqualTo(values[1]);
+    }
   }
 
   private static ObjectVersion createVersion(int index, long second) {
