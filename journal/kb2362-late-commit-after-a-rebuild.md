@@ -31,3 +31,5 @@ Only the last was built.
 **Cost.** One request to each other shard for each open transfer, a flag in the stored prepare, and a field in the origin. The other databases must run this release.
 
 **Limits, from reading.** A diverged database is not fenced, and its later commits count as lost, although one with an old disk can still serve. An outdated directory serves its old rows until the operator stops it.
+
+**Rerun.** `rebuild_ignores_stopped_database.py` passes: the first rebuild exits with 1, and after the second both shards have the row.

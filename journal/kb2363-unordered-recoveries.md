@@ -30,7 +30,7 @@ The counts still apply, for recoveries of earlier releases.
 | The survivors raise their term before they admit the returning node | After a reboot of all three they need that node to elect a leader, so this deadlocks |
 | Use the file's ids in the retention too | A node takes a peer's ids before it has merged that peer's holds |
 
-Only the chosen rule and the mutants were run. The other verdicts are from reading.
+Only the chosen rule and the mutants were run, with 120 seeds. The other verdicts are from reading.
 
 ## The remainders of KB1152, KB1153 and KB284
 
@@ -51,3 +51,5 @@ Two nodes that have omitted each other, and differ in a promotion, refuse each o
 - A failover host keeps running the services of a dropped promotion. The standbys refuse them.
 - If the dropped node's recovery is also on a restored snapshot of a peer's disk, two disks have it, and it wins.
 - A node that returns during `promote --accept-loss-after` discards the cuts whose loss the operator has accepted.
+
+**Rerun.** `earlier_recovery_revives_promotion.py` passes, and showed [KB2522](kb2522-dropped-standby-stops-cuts.md). A first run was ended by a limit of 200 s before its last check.
