@@ -75,7 +75,7 @@ class UnreadableObjectTest {
       default -> backup.cutAllItems();
     }
 
-    assertThat(backup.missing).containsExactly(createDependency("secret"));
+    assertUnreadable(backup, "secret");
     assertThat(backup.getTexts()).containsOnlyKeys("other");
     bucket.putText(bucket.plainClient, "secret", "newer");
     backup.cutAllItems();
@@ -113,7 +113,7 @@ class UnreadableObjectTest {
 
     backup.cutJournal();
 
-    assertThat(backup.missing).containsExactly(createDependency("empty"));
+    assertUnreadable(backup, "empty");
     assertThat(backup.getTexts()).containsOnlyKeys("other");
   }
 
@@ -138,7 +138,7 @@ class UnreadableObjectTest {
     assertThatThrownBy(() -> TestBackup.readRecords(backup.source, backup.marker, closed))
         .isInstanceOf(SourceTrimmedException.class);
     backup.reseedBucket();
-    assertThat(backup.missing).containsExactly(createDependency("secret"));
+    assertUnreadable(backup, "secret");
   }
 
   /** A grant repairs this without a loss. */
@@ -158,8 +158,25 @@ class UnreadableObjectTest {
     assertThat(backup.getTexts()).containsOnlyKeys("key");
   }
 
-  private ItemDependency createDependency(String key) {
-    return new ItemDependency(bucket.names.objectStreamId(), "unreadable object " + key);
+  /** An acknowledgement waives the dependencies that it has seen. */
+  @Test
+  void eachFurtherObjectChangesTheDependency() throws Exception {
+    putEncrypted("a", 10);
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    var first = List.copyOf(backup.missing);
+
+    putEncrypted("b", 10);
+    backup.reseedBucket();
+    assertThat(backup.missing).hasSize(1).doesNotContainAnyElementsOf(first);
+
+    backup.cutDependencies(List.of(putEncrypted("a", 10)));
+    var second = List.copyOf(backup.missing);
+    backup.cutDependencies(List.of(putEncrypted("a", 10)));
+    assertThat(backup.missing).hasSize(1).doesNotContainAnyElementsOf(second);
+  }
+
+  private static void assertUnreadable(TestBackup backup, String key) {
+    assertThat(backup.missing).singleElement().asString().contains("unreadable object " + key);
   }
 
   private ItemDependency putEncrypted(String key, int size) throws Exception {

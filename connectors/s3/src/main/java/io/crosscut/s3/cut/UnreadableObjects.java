@@ -25,6 +25,7 @@ public final class UnreadableObjects {
   private final Link root;
   private final Progress progress;
   private @Nullable ItemDependency firstDependency;
+  private long fingerprintSum;
   private boolean isAppended;
 
   /** {@code root} is the node of the snapshot, which has {@code progress}. */
@@ -40,11 +41,14 @@ public final class UnreadableObjects {
         "cannot back up {} in bucket '{}': it is archived, or has a customer-provided key",
         version.describeVersion(),
         names.bucket());
-    return new ItemDependency(names.objectStreamId(), "unreadable object " + version.key());
+    // An acknowledgement waives equal dependencies, so each version needs its own.
+    String itemId = "unreadable object " + version.key() + " #";
+    return new ItemDependency(names.objectStreamId(), itemId + version.computeFingerprint());
   }
 
   public void addObject(ObjectVersion version) {
     ItemDependency dependency = reportObject(connection.names(), version);
+    fingerprintSum += version.computeFingerprint();
     if (firstDependency == null) {
       firstDependency = dependency;
     }
@@ -53,7 +57,10 @@ public final class UnreadableObjects {
   /** Appends a node with the dependency before the snapshot ends, and returns true. */
   public boolean appendNode() throws IOException {
     if (firstDependency != null && !isAppended) {
-      DependencyToken token = DependencyToken.createToken(List.of(firstDependency));
+      // The sum distinguishes this set of objects from an acknowledged one.
+      String itemId = firstDependency.itemId() + " of set " + fingerprintSum;
+      ItemDependency dependency = new ItemDependency(firstDependency.streamId(), itemId);
+      DependencyToken token = DependencyToken.createToken(List.of(dependency));
       var _ = connection.markers().appendNode(new MarkerNode(root, progress, List.of(), token, 0));
       isAppended = true;
     }
