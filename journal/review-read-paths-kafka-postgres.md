@@ -26,7 +26,7 @@ old markers, tokens and `state.json`; a role without the grant; SQL splitting.
 
 | Test | Verdict |
 |---|---|
-| `KafkaSourceTest`, KB400 | **Weaker in one respect.** The old case, a producer's token, had no time from before the loss, so it had to change. The new one uses a consumer, and no Java test fails if `TrackedProducer` adds no time. Proposed fix: assert that `reused` has a time |
+| `KafkaSourceTest`, KB400 | **Weaker in one respect.** The old case, a producer's token, had no time from before the loss, so it had to change. The new one uses a consumer, and no Java test fails if `TrackedProducer` adds no time. The test now asserts that `reused` has a time |
 | `KafkaSourceTest`, a reader's token | Slightly weaker: it no longer compares `isComplete` with the producer's token |
 | `ApplicationTest` | As strict. The counts are exact, and the three untracked commits are new scripts whose transaction has no id at the token |
 | `InspectionTest` | As strict. It is now the only test whose role lacks the grant, so none takes a cut with the role of 8636c883 |

@@ -24,7 +24,7 @@ reports a too-low age in plain use.
 
 | Test | Verdict |
 |---|---|
-| `VersionIndexTest.evictedVersionsBecomeUncertainAndNeverExcluded` | **Weaker.** `containsVersion` also finds evicted versions among the last 90,000 additions, so the main assertion always holds. It would pass if `evictBefore` did not raise `uncertainSecond`. Assert `copyVersions().isLost(version)` instead |
+| `VersionIndexTest.evictedVersionsBecomeUncertainAndNeverExcluded` | **Weaker.** `containsVersion` also finds evicted versions among the last 90,000 additions, so the main assertion always holds. It would pass if `evictBefore` did not raise `uncertainSecond`. It now asserts `copyVersions().isLost(version)` instead |
 | `VersionListingTest` | As strict. The replaced test asserted a false loss. The new one forbids it, and still requires that a real one is found |
 | `SourceRebuildTest` | Stricter. The split keeps every assertion. One new check is a sleep of 1 s, which an overloaded machine can pass wrongly |
 | `AbsentStandbyScenarioTest` | Stricter: an expected failure now must pass, and the helper's defaults are unchanged |

@@ -30,6 +30,7 @@ import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.externalclient.ObservationTimes;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.kafka.cut.CutCodec;
 import io.crosscut.kafka.cut.CutCoverage;
@@ -251,6 +252,7 @@ class KafkaSourceTest {
     receiver.importToken(reader.exportToken());
     List<ExternalDependency> lost = receiver.startWrite().getToken().dependencies();
     List<ExternalDependency> reused = context.startWrite().getToken().dependencies();
+    assertThat(reused).as("token of the producer").anyMatch(ObservationTimes::isTime);
     Marker proposed = backup.proposeMarker();
     CutState state = CutCodec.decodeMarker(proposed);
     List<CutState.Partition> partitions =

@@ -37,12 +37,12 @@ class VersionIndexTest {
       index.addVersion(new ObjectVersion("key", "v" + second, second, 0, false));
     }
 
-    assertThat(index.copyVersions().countLost()).isBetween(1L, 8L);
+    // containsVersion also finds the last additions after their eviction, and isLost does not.
+    UnseenVersions retained = index.copyVersions();
+    assertThat(retained.countLost()).isBetween(1L, 8L);
     for (int second = 10; second < 100; second++) {
-      assertThat(
-              index.containsVersion(new ObjectVersion("key", "v" + second, second, 0, false))
-                  || index.mayInclude(second))
-          .isTrue();
+      ObjectVersion version = new ObjectVersion("key", "v" + second, second, 0, false);
+      assertThat(retained.isLost(version) || index.mayInclude(second)).isTrue();
       assertThat(index.isListed(second)).isFalse();
     }
     assertThat(index.mayInclude(100)).isFalse();
