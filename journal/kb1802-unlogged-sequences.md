@@ -15,7 +15,7 @@
 **Fix.** The documented role is now in `pg_read_all_data`, which reveals nothing that a base backup does not. `SequenceReader` reads the values, and a delta stores them under `\0sequences`. The restore builds each
 sequence's page. `recovery_end_command` installs it, because the server runs that after its reset and before it accepts a connection.
 
-A session in another database would make `DROP DATABASE` fail, so it lasts at most 2 s. A sequence with an exclusive lock keeps its previous value, because waiting would stop the cuts for a whole migration.
+A session in another database would make `DROP DATABASE` fail, so it [ends within 2 s of that statement](kb2561-sequence-session-at-max-connections.md). A sequence with an exclusive lock keeps its previous value, because waiting would stop the cuts for a whole migration.
 
 **Tests.** Three cases of `RestoreTest`, on a server with checksums: a seeding, an extended cut after a takeover with a locked sequence and a dropped database, and a sequence that follows the seeding.
 

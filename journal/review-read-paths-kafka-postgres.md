@@ -7,7 +7,7 @@ It covers `f9a7ff99..7efb98bc` in the connector API, the Kafka and PostgreSQL co
 
 1. **A server at `max_connections` stops all cuts** (`SequenceReader.getConnection`). The role has `pg_read_all_data`, and a database other than `database` has an unlogged sequence, such as an unlogged table's `serial`.
    The reader closes its session there every 2 s, and an application takes the slot. Both attempts to connect get 53300, so `placeMarkers` throws, and the agent's `reconnect` closes its main session too.
-   Before, cuts needed no new connection. Proposed fix: keep the session unless `pg_locks` shows a share or exclusive lock on its database.
+   Before, cuts needed no new connection. Fixed as [KB2561](kb2561-sequence-session-at-max-connections.md).
 2. **A locked database delays cuts** (same class). `CREATE DATABASE x TEMPLATE y` or `ALTER DATABASE y SET TABLESPACE` blocks new sessions in `y`. Each search of `y` then waits twice for `timeout_ms` inside a proposal,
    so 4 s in every 10 s. If `y` has an unlogged sequence, cuts stop for the whole copy. It needs the grant.
 3. **A context that never writes keeps its first observation time** (`ObservationTimes`, in both languages). A process consumes a topic and passes `exportToken` to other services. One partition then has two elections between two cuts.

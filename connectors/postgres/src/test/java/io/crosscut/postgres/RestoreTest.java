@@ -248,6 +248,26 @@ class RestoreTest {
     }
   }
 
+  /** Release 8636c883 documented that role. */
+  @Test
+  void roleWithoutPgReadAllDataSavesARestorableCut() throws Exception {
+    server.executeSql(
+        "CREATE UNLOGGED SEQUENCE payment_id",
+        "REVOKE pg_read_all_data FROM " + PostgresCluster.BACKUP_USER);
+    try {
+      backup.seedSource();
+      server.executeSql("INSERT INTO payment VALUES (nextval('payment_id'))");
+      Marker cut = backup.saveCut();
+
+      assertThat(WalPosition.decodeMarker(cut).sequences()).isEmpty();
+      try (PostgresServer copy = backup.startCopy(cut)) {
+        assertThat(copy.queryValue("SELECT array_agg(id) FROM payment")).isEqualTo("{1}");
+      }
+    } finally {
+      server.executeSql("GRANT pg_read_all_data TO " + PostgresCluster.BACKUP_USER);
+    }
+  }
+
   @Test
   void copyHasExactlyTheCommitsOfItsCut() throws Exception {
     backup.seedSource();

@@ -34,13 +34,22 @@ public final class SequenceReader implements AutoCloseable {
 
   private static final long SEARCH_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** DROP DATABASE waits 5 s for other sessions, which is above twice this time. */
-  private static final Duration MAX_CONNECTION_AGE = Duration.ofSeconds(2);
+  /** Also the idle timeout. DROP DATABASE waits 5 s for sessions, which is above twice this. */
+  private static final Duration LOCK_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private static final String DATABASE_QUERY =
       "SELECT oid, datname FROM pg_database"
           + " WHERE datallowconn AND datconnlimit <> -2 AND NOT datistemplate AND "
           + PRIVILEGE_SQL;
+
+  /** DROP DATABASE, and a rename, move or copy, hold such a lock while they wait for sessions. */
+  private static final String DATABASE_LOCK_QUERY =
+      """
+      SELECT EXISTS (
+        SELECT FROM pg_locks JOIN pg_database ON pg_database.oid = objid
+        WHERE locktype = 'object' AND classid = 'pg_database'::regclass
+          AND datname = current_database() AND mode IN ('ShareLock', 'AccessExclusiveLock'))\
+      """;
 
   /** Locks no sequence. Its parameter tells whether to read pg_locks, which is expensive. */
   private static final String SEQUENCE_QUERY =
@@ -146,7 +155,7 @@ public final class SequenceReader implements AutoCloseable {
     boolean needsRead;
 
     private @Nullable SqlConnection connection;
-    private long connectedAtNanos;
+    private long lockCheckedAtNanos;
     private boolean hasLockedSequence;
     private boolean hasLoggedFailure;
 
@@ -225,16 +234,22 @@ public final class SequenceReader implements AutoCloseable {
     private SqlConnection getConnection(SqlConnection primary) throws IOException {
       // The session keeps its own database open anyway.
       boolean isOwn = name.equals(config.get().getDatabaseName());
-      if (!isOwn && clock.getMonotonicNanos() - connectedAtNanos > MAX_CONNECTION_AGE.toNanos()) {
-        closeConnection();
+      if (!isOwn
+          && connection != null
+          && clock.getMonotonicNanos() - lockCheckedAtNanos > LOCK_CHECK_INTERVAL.toNanos()) {
+        // A server at max_connections would refuse a new session, so keep this one if possible.
+        lockCheckedAtNanos = clock.getMonotonicNanos();
+        if (connection.queryRow(DATABASE_LOCK_QUERY).getFirst().equals("t")) {
+          closeConnection();
+        }
       }
       if (connection == null) {
         connection = ServerConnections.openSqlConnection(config.get(), primary.getAddress(), name);
-        connectedAtNanos = clock.getMonotonicNanos();
+        lockCheckedAtNanos = clock.getMonotonicNanos();
         connection.queryRow(
             "SELECT set_config('lock_timeout', '50ms', false),"
                 + " set_config('idle_session_timeout', ?, false)",
-            isOwn ? "0" : Long.toString(MAX_CONNECTION_AGE.toMillis()));
+            isOwn ? "0" : Long.toString(LOCK_CHECK_INTERVAL.toMillis()));
         // The address can lead to another server by now, which ends the session.
         primary.queryRow("SELECT 1");
       }
