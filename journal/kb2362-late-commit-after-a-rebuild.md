@@ -28,6 +28,9 @@ Only the last was built.
 
 **Tests.** `RebuiltTransferTest`, and in `SourceRebuildTest`, `transferWhoseCommitASeedingMayHaveReplacedIsAbortedOnlyOnRequest` and `unusedEarlierRebuildIsNotTakenForTheNewestData`.
 
+**The rebuilt server's own shards.** A [second reader](review-read-paths-s3-recovery.md) found that they were not fenced. A commit that reached one in the 3 s before the server's recovery was applied, and its decision shard on the same server aborted.
+The rebuild now stores such a prepare as fenced. `RebuiltTransferTest.commitOfALostDecisionIsRefusedByAnotherShardOfTheRebuiltServer` failed before.
+
 **Cost.** One request to each other shard for each open transfer, a flag in the stored prepare, and a field in the origin. The other databases must run this release.
 
 **Limits, from reading.** A diverged database is not fenced, and its later commits count as lost, although one with an old disk can still serve. An outdated directory serves its old rows until the operator stops it.

@@ -9,7 +9,7 @@ reports a too-low age in plain use.
    A transfer has its decision on shard A and a prepare on shard B of the same server. Both prepares are shipped, and the decision is acknowledged but not shipped.
    The disk is lost before the driver first sends `RESOLVE` to B, or the driver is paused. The rebuild leaves both prepares open, and exits with 0.
    A first attempt is not refused as `SESSION_EXPIRED`, and the client tries to connect for 60 s. If the request arrives in the 3 s before the rebuilt server's recovery, B commits and A aborts.
-   Fix: store each uncommitted prepare as fenced if its decision shard is another of the same server.
+   [Fixed](kb2362-late-commit-after-a-rebuild.md) since.
 2. **A proxy that rewrites `Accept-Encoding` breaks every listing** (`VersionListing`). The request now has that header, which the SDK should sign like any other.
    A reverse proxy that clears it then causes a 403, so an upgrade would stop that backup. The SDK's signer was not read. Fix: add the header after the signature.
 3. **An unshared recovery id can exclude two agreeing standbys** (`PromotionHistory.confirms`). Standby 0 is partitioned, 1 restarts, and `recover` makes 1 store an id.

@@ -73,23 +73,22 @@ final class RebuiltTransferTest {
       cluster.restartServer("db-1");
     }
 
-    Reply reply =
-        cluster
-            .connectRawClient("db-1", 2)
-            .sendRequest(
-                1,
-                Operation.RESOLVE,
-                "db/2",
-                arguments ->
-                    arguments
-                        .writeUuid(id)
-                        .writeBoolean(true)
-                        .writeBoolean(true)
-                        .writeTimestamp(HybridTimestamp.ZERO));
+    Reply reply = sendCommit("db-1", "db/2");
 
     cluster.startServers("db-0");
     assertThat(listShardsWithRow()).isEmpty();
     assertThat(reply.failure().getCode()).isEqualTo(Code.CONFLICT);
+  }
+
+  /** The commit precedes the server's recovery, which aborts both prepares after 3 s. */
+  @Test
+  void commitOfALostDecisionIsRefusedByAnotherShardOfTheRebuiltServer() throws IOException {
+    rebuildDatabase(0, TIMEOUT, List.of(0, 1));
+    cluster.startServers("db-0");
+
+    var _ = sendCommit("db-0", "db/1");
+
+    assertThat(listShardsWithRow()).isEmpty();
   }
 
   @Test
@@ -143,8 +142,29 @@ final class RebuiltTransferTest {
                 .writeInt(Math.toIntExact(TIMEOUT.toMillis())));
   }
 
-  /** Returns the keys whose outcome the rebuild has not found. */
+  /** Sends the commit of a driver that knows the decision. */
+  private Reply sendCommit(String server, String stream) throws IOException {
+    return cluster
+        .connectRawClient(server, 2)
+        .sendRequest(
+            1,
+            Operation.RESOLVE,
+            stream,
+            arguments ->
+                arguments
+                    .writeUuid(id)
+                    .writeBoolean(true)
+                    .writeBoolean(true)
+                    .writeTimestamp(HybridTimestamp.ZERO));
+  }
+
   private List<String> rebuildDatabase(int decisionShard, Duration timeout) throws IOException {
+    return rebuildDatabase(decisionShard, timeout, List.of(0));
+  }
+
+  /** Returns the keys whose outcome the rebuild has not found. */
+  private List<String> rebuildDatabase(
+      int decisionShard, Duration timeout, List<Integer> preparedShards) throws IOException {
     SourceTopology source = createSource("db-0");
     StubLaterRecords laterRecords = new StubLaterRecords(List.of(createSource("db-1")), timeout);
     ByteWriter record = new ByteWriter();
@@ -163,7 +183,9 @@ final class RebuiltTransferTest {
                 cluster.config, source, directory, new RebuildOrigin(1, 1, 1, 1, 1)),
             laterRecords)) {
       StateStore store = target.openSource(source).getStore();
-      store.getWriter().applyRecord(0, record.getArray(), 0, record.getSize());
+      for (int shard : preparedShards) {
+        store.getWriter().applyRecord(shard, record.getArray(), 0, record.getSize());
+      }
       store.getWriter().flushStore();
       target.completeRestore(cluster.config);
     }
@@ -178,6 +200,6 @@ final class RebuiltTransferTest {
   /** Each read waits until the transfer is resolved. */
   private List<Integer> listShardsWithRow() {
     DatabaseClient database = cluster.createClient().getDatabase();
-    return Stream.of(0, 2).filter(shard -> database.get(shard, KEY).join().isPresent()).toList();
+    return Stream.of(0, 1, 2).filter(shard -> database.get(shard, KEY).join().isPresent()).toList();
   }
 }

@@ -127,6 +127,14 @@ public final class RebuildResolver {
           mutations.put(ReservedKey.DECISION.wrapKey(open.id()), otherShards.asByteBuffer());
         }
         store.getWriter().applyRecord(open.streamIndex(), record.getArray(), 0, record.getSize());
+      } else if (!inDoubt.contains(open)) {
+        // The driver can also send the commit of a lost decision to this server's other shards.
+        Prepare fenced =
+            new Prepare(
+                open.prepare().decisionShard(), open.prepare().rows(), /* isFenced= */ true);
+        ByteWriter record = new ByteWriter();
+        new MutationWriter(record).put(ReservedKey.PREPARE.wrapKey(open.id()), fenced.encode());
+        store.getWriter().applyRecord(open.streamIndex(), record.getArray(), 0, record.getSize());
       }
     }
     store.getWriter().flushStore();
