@@ -19,6 +19,7 @@ import io.crosscut.protocol.message.CatalogProtocol.ReadTails;
 import io.crosscut.protocol.message.CatalogProtocol.Request;
 import io.crosscut.protocol.message.CatalogProtocol.StoredTails;
 import io.crosscut.protocol.message.CounterLimits;
+import io.crosscut.protocol.message.EvidenceProtocol.LateEvidence;
 import io.crosscut.protocol.message.EvidenceProtocol.ShareEpochKey;
 import io.crosscut.protocol.message.SessionProtocol.Hello;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
@@ -312,6 +313,9 @@ public final class AgentService {
           }
         }
         case ShareEpochKey(EpochKey key) -> alerts.addKey(key);
+        // Another standby has a promotion, which 'recover' may have dropped. If it is valid, the
+        // fence closes this session, and the agent repeats the evidence on its next connection.
+        case LateEvidence _ -> {}
         case SubscribeBase(SequenceId base) when ownsSequence(base) -> {
           subscribed = true;
           subscribedBase = base;
