@@ -11,7 +11,7 @@ reports a too-low age in plain use.
    A first attempt is not refused as `SESSION_EXPIRED`, and the client tries to connect for 60 s. If the request arrives in the 3 s before the rebuilt server's recovery, B commits and A aborts.
    [Fixed](kb2362-late-commit-after-a-rebuild.md) since.
 2. **A proxy that rewrites `Accept-Encoding` breaks every listing** (`VersionListing`). The request now has that header, which the SDK should sign like any other.
-   A reverse proxy that clears it then causes a 403, so an upgrade would stop that backup. The SDK's signer was not read. Fix: add the header after the signature.
+   A reverse proxy that clears it then causes a 403, so an upgrade would stop that backup. Confirmed and fixed as [KB2562](kb2562-signed-accept-encoding.md).
 3. **An unshared recovery id can exclude two agreeing standbys** (`PromotionHistory.confirms`). Standby 0 is partitioned, 1 restarts, and `recover` makes 1 store an id.
    It fails before 2 has that id. Then 0 and 2 promote, without a restart and so without any id. When 1 returns, each takes its own promotion for dropped,
    because `isDiskCurrent` is false without ids. This needs three faults, one of them within milliseconds.

@@ -20,7 +20,15 @@ final class RecordingRelay implements AutoCloseable {
   private final Queue<String> requestLines = new ConcurrentLinkedQueue<>();
   private final AtomicLong replyBytes = new AtomicLong();
 
+  /** The relay forwards no header line that matches this. */
+  private final Predicate<String> droppedHeaderFilter;
+
   RecordingRelay(URI server) throws IOException {
+    this(server, _ -> false);
+  }
+
+  RecordingRelay(URI server, Predicate<String> droppedHeaderFilter) throws IOException {
+    this.droppedHeaderFilter = droppedHeaderFilter;
     Thread.startVirtualThread(() -> acceptConnections(server));
   }
 
@@ -68,6 +76,8 @@ final class RecordingRelay implements AutoCloseable {
       for (String line; (line = input.readLine()) != null; ) {
         if (line.endsWith(" HTTP/1.1")) {
           requestLines.add(line);
+        } else if (droppedHeaderFilter.test(line)) {
+          continue;
         }
         upstream.getOutputStream().write((line + "\r\n").getBytes(ISO_8859_1));
       }

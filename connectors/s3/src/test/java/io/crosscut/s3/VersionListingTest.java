@@ -12,6 +12,7 @@ import io.crosscut.s3.bucket.VersionListing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,31 @@ class VersionListingTest {
         }
         assertThat(listed).as("with pages of %d", pageSize).isEqualTo(expected);
       }
+    }
+  }
+
+  /** KB2562. */
+  @Test
+  void listingPassesAProxyThatRemovesAcceptEncoding() throws Exception {
+    AtomicBoolean isHeaderRemoved = new AtomicBoolean();
+    try (TestBucket bucket = new TestBucket();
+        RecordingRelay proxy =
+            new RecordingRelay(
+                bucket.server.getEndpoint(),
+                line -> {
+                  boolean matches = line.equalsIgnoreCase("Accept-Encoding: gzip");
+                  isHeaderRemoved.compareAndSet(false, matches);
+                  return matches;
+                })) {
+      bucket.putText(bucket.plainClient, "key", "1");
+      bucket.endpoints.set(0, proxy.getEndpoint());
+
+      try (Bucket client = new Bucket(bucket.createConfig(), Duration.ofSeconds(20))) {
+        assertThat(new VersionListing(client, null, 10).readPage())
+            .map(ObjectVersion::key)
+            .containsExactly("key");
+      }
+      assertThat(isHeaderRemoved).as("the listing requests compression").isTrue();
     }
   }
 

@@ -110,10 +110,23 @@ public final class RawHeaders implements SdkHttpClient {
     }
   }
 
+  /** Accept-Encoding must not be signed, because a proxy may rewrite it. */
+  private static HttpExecuteRequest addListingCompression(HttpExecuteRequest execution) {
+    SdkHttpRequest request = execution.httpRequest();
+    if (!request.rawQueryParameters().containsKey("versions")) {
+      return execution;
+    }
+    return HttpExecuteRequest.builder()
+        .request(request.toBuilder().putHeader("Accept-Encoding", "gzip").build())
+        .contentStreamProvider(execution.contentStreamProvider().orElse(null))
+        .metricCollector(execution.metricCollector().orElse(null))
+        .build();
+  }
+
   @Override
   public ExecutableHttpRequest prepareRequest(HttpExecuteRequest execution) {
     if (!HEADERS.isBound()) {
-      return sdkClient.prepareRequest(execution);
+      return sdkClient.prepareRequest(addListingCompression(execution));
     }
     HttpUriRequestBase request = convertRequest(execution);
     HEADERS.get().forEach(request::addHeader);

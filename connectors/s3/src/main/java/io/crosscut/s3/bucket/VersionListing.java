@@ -75,10 +75,8 @@ public final class VersionListing {
                     .encodingType(EncodingType.URL)
                     .overrideConfiguration(
                         overrides ->
-                            overrides
-                                .putHeader("Accept-Encoding", "gzip")
-                                .putExecutionAttribute(
-                                    ListingOrder.DELETE_MARKER_FLAGS, deleteMarkerFlags)));
+                            overrides.putExecutionAttribute(
+                                ListingOrder.DELETE_MARKER_FLAGS, deleteMarkerFlags)));
     if (deleteMarkerFlags.size() != page.versions().size() + page.deleteMarkers().size()) {
       throw new IOException("the order of the reply's versions and delete markers is unknown");
     }
