@@ -8,13 +8,13 @@ It covers `f9a7ff99..7efb98bc` in the connector API, the Kafka and PostgreSQL co
 1. **A server at `max_connections` stops all cuts** (`SequenceReader.getConnection`). The role has `pg_read_all_data`, and a database other than `database` has an unlogged sequence, such as an unlogged table's `serial`.
    The reader closes its session there every 2 s, and an application takes the slot. Both attempts to connect get 53300, so `placeMarkers` throws, and the agent's `reconnect` closes its main session too.
    Before, cuts needed no new connection. Fixed as [KB2561](kb2561-sequence-session-at-max-connections.md).
-2. **A locked database delays cuts** (same class). `CREATE DATABASE x TEMPLATE y` or `ALTER DATABASE y SET TABLESPACE` blocks new sessions in `y`. Each search of `y` then waits twice for `timeout_ms` inside a proposal,
+2. **A locked database delays cuts** (KB2565, same class). `CREATE DATABASE x TEMPLATE y` or `ALTER DATABASE y SET TABLESPACE` blocks new sessions in `y`. Each search of `y` then waits twice for `timeout_ms` inside a proposal,
    so 4 s in every 10 s. If `y` has an unlogged sequence, cuts stop for the whole copy. It needs the grant.
-3. **A context that never writes keeps its first observation time** (`ObservationTimes`, in both languages). A process consumes a topic and passes `exportToken` to other services. One partition then has two elections between two cuts.
+3. **A context that never writes keeps its first observation time** (KB2563, `ObservationTimes`, in both languages). A process consumes a topic and passes `exportToken` to other services. One partition then has two elections between two cuts.
    Only an acknowledged write removes a time, so every later write of the receivers counts as untracked until the consumer restarts. It was 5 s before. A context for each record avoids it.
 4. **A locked unlogged sequence can repeat values in the copy** (`querySequences`). A marker reads 100, logged rows take 101 to 150, and a migration locks the sequence exclusively. Each cut until the lock ends has those rows and the value 100.
    This is a remainder of KB1802 that the known issues omit, not a regression.
-5. **A snapshot by size can move the Raft log's start backwards** (`RaftDriver.takeSnapshotIfLogIsLarge`). MicroRaft 0.9's `truncateLogEntriesUntil` sets the head without comparing it. A member restarts from snapshot S, and takes the next one
+5. **A snapshot by size can move the Raft log's start backwards** (KB2568, `RaftDriver.takeSnapshotIfLogIsLarge`). MicroRaft 0.9's `truncateLogEntriesUntil` sets the head without comparing it. A member restarts from snapshot S, and takes the next one
    fewer than 204 entries later, so its log claims null entries up to S. If it leads before those are truncated, and a follower needs one, `sendAppendEntriesRequest` throws. With the third member down, nothing commits until that returns or the leader restarts.
    It needs entries of over 16 KB on average, and three faults.
 6. **The changelog's upgrade from 8636c883 omits the grant** and the `pg_hba.conf` entries for every database. Without them the backup works as before.

@@ -12,12 +12,12 @@ reports a too-low age in plain use.
    [Fixed](kb2362-late-commit-after-a-rebuild.md) since.
 2. **A proxy that rewrites `Accept-Encoding` breaks every listing** (`VersionListing`). The request now has that header, which the SDK should sign like any other.
    A reverse proxy that clears it then causes a 403, so an upgrade would stop that backup. Confirmed and fixed as [KB2562](kb2562-signed-accept-encoding.md).
-3. **An unshared recovery id can exclude two agreeing standbys** (`PromotionHistory.confirms`). Standby 0 is partitioned, 1 restarts, and `recover` makes 1 store an id.
+3. **An unshared recovery id can exclude two agreeing standbys** (KB2567, `PromotionHistory.confirms`). Standby 0 is partitioned, 1 restarts, and `recover` makes 1 store an id.
    It fails before 2 has that id. Then 0 and 2 promote, without a restart and so without any id. When 1 returns, each takes its own promotion for dropped,
    because `isDiskCurrent` is false without ids. This needs three faults, one of them within milliseconds.
-4. **A hiding key excuses a real loss below it** (`HiddenVersions.computeHiddenDigest`). If `a` is listed and `a/` no longer is, the old versions below `a/` count as hidden without a request for any of them.
+4. **A hiding key excuses a real loss below it** (KB2564, `HiddenVersions.computeHiddenDigest`). If `a` is listed and `a/` no longer is, the old versions below `a/` count as hidden without a request for any of them.
    On AWS, which hides nothing, deleting all of those by id while `a` exists is no longer reported.
-5. **An S3 spare now reads `ca_file` and `journal_properties_file` at its start** (`SourceWarmUp`), and keeps that connection. If they are rotated and only the active process is restarted,
+5. **An S3 spare now reads `ca_file` and `journal_properties_file` at its start** (KB2566, `SourceWarmUp`), and keeps that connection. If they are rotated and only the active process is restarted,
    the spare takes over with the old ones.
 
 ## Changed tests
