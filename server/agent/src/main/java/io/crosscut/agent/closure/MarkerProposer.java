@@ -33,8 +33,11 @@ import org.jspecify.annotations.Nullable;
  * repeated.
  */
 final class MarkerProposer {
-  /** Bounds a round, so that shipping continues between the rounds of a long backlog. */
-  private static final int MAX_SCAN_BYTES = 4 << 20;
+  /**
+   * Bounds a round, so that shipping continues between the rounds of a long backlog. A round waits
+   * for every source, so this also bounds a source's throughput.
+   */
+  private static final int MAX_SCAN_BYTES = 32 << 20;
 
   /** Bounds the memory for false tokens. Further missing dependencies can be counted twice. */
   private static final int MAX_REMEMBERED_MISSING_COUNT = 4096;
