@@ -63,3 +63,100 @@ Each closure covers the backlog of the previous one. In the warm run, the worst 
 |---|---|
 | Compiler threads at nice 19 in all JVMs of the backup and the load | p99 892 and 1,250 ms, against 1,347 and 897 (0.05, cold, alternating) |
 | 16 MiB of tokens in a round, instead of 4 | 98 of 250 closures had a third round, against 94 (0.1, warm, one run each). It may matter above 40 MB/s of one source |
+
+## After (7efb98bc)
+
+Each of three series had a fresh machine with 32 AMD EPYC cores that ran nothing else, and its data on the disk. 8636c883 has no `--services real`, so the comparison is with f9a7ff99.
+*Wait* is the time for which the virtual CPUs waited for the hypervisor, summed over the CPUs; * marks a figure that covers two runs. No run had a violation, a gap or a takeover without a fault.
+
+**The shared machine exaggerated the first table.** Here f9a7ff99 carries a scale of 0.1, and its wrappers delayed production by seconds only in runs with much wait.
+
+### The servers alone
+
+| Scale | Write latency, p50 / p99 | Completed | Wait, s |
+|---|---|---|---|
+| 0.1 | 3.8 / 29 | At least 99% | 52* |
+| **0.15** | 3.7 / 52 | At least 99% | 5* |
+| 0.25 | 7.4 / 11,133 | 54% | 112* |
+| 0.4 | 4,645 / 11,534 | 32% | 112* |
+
+On the disk they carry 0.15, and on tmpfs they had carried 0.25. Cores were idle at 0.25 and 0.4. Which server or which of the load's pools of 32 connections sets that limit was not measured.
+
+### The loss window
+
+Cold, at 0.1: 400 objects, 12,000 transactions and 30,000 messages a second. The commits alternated. Each run of 7efb98bc restored and checked the newest cut twice, and two random cuts.
+
+| Commit | Wait, s | Window, p50 / p99 / maximum | Write latency, p50 / p99 | Cores of agents + coordinators + standbys | Cores of the load |
+|---|---|---|---|---|---|
+| f9a7ff99 | 52* | 193 / 517 / 680 | 46 / 2,161 | 2.0 + 0.5 + 1.2 | 5.5 |
+| **7efb98bc** | 7 | 155 / **233** / 302 | 4.3 / 27 | 1.6 + 0.4 + 1.1 | 4.7 |
+| f9a7ff99 | 5* | 161 / 267 / 373 | 5.5 / 44 | 1.9 + 0.4 + 1.1 | 5.2 |
+| **7efb98bc** | 4 | 155 / **222** / 261 | 4.4 / 23 | 1.7 + 0.5 + 1.1 | 4.9 |
+| f9a7ff99 | 2 | 158 / 245 / 325 | 5.1 / 45 | 1.9 + 0.4 + 1.1 | 5.1 |
+| **7efb98bc** | 49 | 170 / **444** / 545 | 6.9 / 161 | 1.8 + 0.5 + 1.2 | 4.9 |
+
+Each commit met 278 ms in two of three runs. The ranges overlap, so these runs show no gain; between the runs with little wait it is 12 to 45 ms.
+It would be the sum of the changes to the wrappers and the three connectors, whose own entries have their separate effects. The closure protocol is unchanged.
+
+Single runs of 7efb98bc, without restores:
+
+| Scale | Wait, s | Window, p50 / p99 / maximum | Write latency, p50 / p99 |
+|---|---|---|---|
+| 0.025, cold | 7* | 144 / 209 / 236 | 3.1 / 9.7 |
+| 0.05, cold | 7* | 148 / 215 / 256 | 3.5 / 24 |
+| 0.05, cold, `--epoch-interval 50ms` | 103* | 107 / 149 / 191 | 4.0 / 18 |
+| 0.1, cold | 103* | 173 / 447 / 664 | 8.5 / 319 |
+| 0.1, warm | 21 | 149 / 220 / 274 | 4.4 / 34 |
+| **0.15, cold** | 32 | 236 / **930 / 1,115** | 28 / 4,428; 80% completed |
+| 0.2, warm | 71 | 162 / 288 / 350 | 13 / 17,842; 47% completed |
+
+Epochs of 50 ms gain 66 ms for 0.9 more cores in the backup. They also lower the limit to 89 ms, so the default was left alone.
+
+### Where the time goes
+
+The first and the third run at 0.1, in ms since the epoch ended.
+
+| Until | Half, p50 / p99 | The last, p50 / p99 | Mean duration | The last in the third run | Activity |
+|---|---|---|---|---|---|
+| The epoch is announced | 3 / 14 | 4 / 17 | 4 | 4 / 42 | Waiting for Raft |
+| The closure starts | 3 / 13 | 3 / 13 | 0 | 3 / 125 | Waiting for the previous closure |
+| Kafka's offset commits are observed | 6 / 29 | 6 / 29 | 4 | 8 / 130 | Waiting for the broker |
+| The first proposal | 17 / 55 | 20 / 62 | 11 | 26 / 201 | Waiting for the servers, and scanning tokens |
+| The cut is closed | 22 / 66 | 22 / 66 | 6 | 31 / 257 | Waiting for the other sources and for further rounds |
+| The marker is journaled | 26 / 74 | 27 / 79 | 4 | 36 / 280 | Waiting for Raft |
+| The delta is encoded | 34 / 85 | 38 / 91 | 7 | 48 / 333 | Computing |
+| A standby has it | 99 / 161 | 102 / 162 | 62 | 113 / 406 | 40 of delay, 22 of sending |
+| Two have stored it | 105 / 166 | 106 / 168 | 6 | 117 / 425 | Sending 4, disk 2 |
+| The cut is saved | 109 / 171 | 109 / 171 | 6 | 123 / 432 | Waiting for the other sources, then disk |
+
+Of the 110 ms, 40 are the link's delay, 26 sending, 7 computing, 2 disk, 24 waiting for other nodes or the broker, and 11 the proposal, which was not split further.
+In the slow run every phase is longer, and so is production's write latency. The closure takes over 100 ms there, so the next one queues, which adds 125 ms at p99.
+
+### Faults
+
+One kill of each, warm. The worst window in ms; the target is 600.
+
+| Run | Wait, s | PostgreSQL agent | Kafka agent | S3 agent | Leader | Standby |
+|---|---|---|---|---|---|---|
+| 0.1, spares, 7efb98bc | 13 | 1,067 | 978 | 1,048 | 341 | 391 |
+| | 2 | 878 | 669 | 1,017 | 318 | 300 |
+| | 2 | 1,012 | 756 | 850 | 255 | 332 |
+| 0.02, replicas and candidates, 7efb98bc | 8 | 539 | 453 | 668 | 315 | 333 |
+| 0.1, spares, f9a7ff99; not comparable, 16% completed | 1,027 | 2,363 | 3,397 | 7,125 | 1,053 | 1,068 |
+
+## What stands in the way
+
+| Miss | Measured obstacle |
+|---|---|
+| Three of three runs at 0.1 | The two misses of this build had 49 and 103* s of wait, and its three passes 4 to 21. Closures do not overlap, so one that exceeds the epoch also delays the next |
+| The servers' own limit, 0.15 | With the wrappers, production itself falls behind. At 0.1 they raise PostgreSQL from 3.9 to 6.2 cores, and the load from 2.5 to 4.8. MinIO, which also serves the agent's downloads, rises from 1.1 to 1.7 |
+| 600 ms after the loss of an agent | The successor's first closure runs in cold code, and its backlog then crosses the link; see [cold-takeover.md](cold-takeover.md) |
+| The limit of 139 ms | The closure and its two commits take 27 ms, and encoding and sending the delta after its marker 33 |
+
+## Not built
+
+The gains are estimates from the table.
+
+- **Shipping PostgreSQL's and S3's bytes before the marker,** 10 to 15 ms. Each needs a further commit or marker node within the epoch.
+- **Observing Kafka's commits during the proposals,** 3 ms. Any new commit would repeat the proposals.
+- **Overlapping closures.** They would save nothing in the quiet runs, and at most 125 of the 166 ms by which the slow run missed. Kafka and S3 need the previous marker to be final.
