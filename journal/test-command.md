@@ -81,3 +81,11 @@ No test was removed or changed in its limits.
 
 The last cause is inferred from the logs, and was not forced. The leader was lost just after the promoted nodes had started. Each of them has a session of its own, and so as much CPU as all standbys, tests and builds together.
 `RaftTiming` may prolong such an outage: a measured latency of 2 s raises the election timeout to between 10 and 45 s.
+
+### What does not fit
+
+On an otherwise idle machine, three test clusters at once kept 7.3 of the 8 cores busy, at load averages of 70 to 130. After 26 minutes, 23 of 61 system classes and 4 of 11 external ones had passed, and none had failed.
+The same two jobs take 11 minutes on 32 cores. The whole suite would therefore have needed about two hours. A cluster's 13 to 20 idle JVMs use about two cores, which leaves little for their starts.
+
+So two clusters now run at once, and the mutants and the classes in `scripts/large-tests.txt` run only with `--large`, unchanged.
+The question for a 32-core machine: does `scripts/test --large` pass, and how long does each class take there?
