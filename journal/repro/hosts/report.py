@@ -2,6 +2,7 @@
 
 import argparse
 import bisect
+import itertools
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable
@@ -62,11 +63,11 @@ class Measurements:
         rank = int(stage in ("RECEIVED", "WRITING", "STORED", "SAVED"))
         return times[rank] if rank < len(times) else INFINITY
 
-    def compute_windows(self) -> list[float]:
+    def compute_windows(self, times_ms: range) -> list[float]:
         """Returns, for each ms, the time since the end of the newest saved cut's epoch, which bounds the loss window."""
         epochs = sorted(self.cuts.keys() & self.end_times.keys())
         saved_times = [self.find_stage_time("SAVED", "", epoch) for epoch in epochs]
-        return [time_ms - self.end_times[epochs[bisect.bisect_right(saved_times, time_ms) - 1]] for time_ms in range(self.duration_ms)]
+        return [time_ms - self.end_times[epochs[bisect.bisect_right(saved_times, time_ms) - 1]] for time_ms in times_ms]
 
     def print_report(self) -> None:
         self.print_load()
@@ -85,22 +86,27 @@ class Measurements:
         offered = [times for times in self.times_by_payment.values() if 0 <= times[0] < self.duration_ms]
         completed = [times for times in offered if len(times) > self.step_count]
         print(f"payments/s: offered {len(offered) / self.options.duration_s:.0f}, completed {len(completed) / self.options.duration_s:.0f}")
+        print("slowest receipt in every 3 s of the warm-up:", *(
+            round(max((times[1] - times[0] for times in group if len(times) > 1), default=0)) for _, group in itertools.groupby(
+                sorted(times for times in self.times_by_payment.values() if times[0] < 0), lambda times: times[0] // 3000)))
         for name, steps in (("receipt", [0]), ("transaction", range(1, self.step_count - 1)), ("75 messages", [self.step_count - 1])):
             print(f"latency of {name}, p50 / p99 / max:", format_percentiles([times[step + 1] - times[step] for times in completed for step in steps], 1))
 
     def print_windows(self) -> None:
-        windows = self.compute_windows()
-        print(f"WINDOW {format_percentiles(windows)}; drained after {self.reporter['drain_s']:.0f} s")
-        print("worst window by second:", *(round(max(windows[start:start + 1000])) for start in range(0, self.duration_ms, 1000)))
+        windows = self.compute_windows(range(self.options.load_s * 1000))
+        print("window every 3 s of the warm-up:", *map(round, self.compute_windows(range(-self.options.warm_up_s * 1000, 0, 3000))))
+        print(f"WINDOW {format_percentiles(windows[:self.duration_ms])}; drained after {self.reporter['drain_s']:.0f} s")
+        print("worst window by second:", *(round(max(windows[start:start + 1000])) for start in range(0, len(windows), 1000)))
         print("reported age by second:", *self.reporter["dashboard"].get("age_history", {}).get("peak_ages_ms", []))
         faults = sorted((round(self.convert_time(result, fault["time_ns"])), fault["action"], fault["node"])
                         for result in self.results_by_host.values() for fault in result["faults"])
-        for (start, action, node), end in zip(faults, [fault[0] for fault in faults[1:]] + [self.duration_ms]):
+        for (start, action, node), end in zip(faults, [fault[0] for fault in faults[1:]] + [len(windows)]):
             middle = start + self.options.fault_duration_s * 1000
             print(f"{action} {node} at {start / 1000:.1f} s: worst window {max(windows[start:middle], default=0):.0f},"
                   f" after its return {max(windows[middle:end], default=0):.0f}")
         cuts = [cut for epoch, cut in self.cuts.items() if 0 <= self.end_times.get(epoch, -1) < self.duration_ms]
-        print(f"cuts: {len(cuts)}, flagged {sum(cut['flagged'] for cut in cuts)}, untracked {sum(cut['untracked'] for cut in cuts)},"
+        print(f"cuts: {len(cuts)}; of all cuts, flagged {sum(cut['flagged'] for cut in self.cuts.values())},"
+              f" untracked {sum(cut['untracked'] for cut in self.cuts.values())} (the first one always is),"
               f" gaps {self.reporter['cuts']['gaps']}, {sum(cut['compressed_bytes'] for cut in cuts) / self.duration_ms / 1000:.1f} MB/s compressed")
         print("writers that are second agents:", [node["name"] for node in self.reporter["status"]["nodes"]
                                                   if node["name"].endswith(".b") and node["state"] == "shipping"])

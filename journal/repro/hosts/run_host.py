@@ -61,7 +61,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--transaction-count", type=int, default=3, choices=[1, 2, 3, 5, 6, 10, 15, 30], help="for a payment's 30 rows")
     parser.add_argument("--rate", type=float, default=4000, help="payments per second")
     parser.add_argument("--warm-up-s", type=int, default=24)
-    parser.add_argument("--duration-s", type=int, default=40)
+    parser.add_argument("--duration-s", type=int, default=40, help="of the measurement; the load continues for later faults")
     parser.add_argument("--mode", choices=["plain", "wrappers", "backup"], default="backup")
     parser.add_argument("--candidates", default=".*", help="a regular expression for the sources that have a second agent")
     parser.add_argument("--link-rtt-ms", type=int, default=0, help="starts the link emulator on the report host")
@@ -71,11 +71,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--restore-at-s", type=int, action="append", default=[], help="restores the cut of this second after the warm-up")
     parser.add_argument("--control", action="store_true", help="restores Kafka from a later cut, which the check must detect")
     parser.add_argument("--profile", default="", help="a regular expression for the nodes that run a flight recording")
+    parser.add_argument("--drain-timeout-s", type=int, default=15)
     parser.add_argument("--timeout-s", type=int, default=560)
     arguments = parser.parse_args()
     for name, value in vars(arguments).items():
         if name.endswith("_hosts") and value is None:
             setattr(arguments, name, [arguments.host])
+    arguments.load_s = max([arguments.duration_s, *(int(fault.split(":")[0]) + 2 * arguments.fault_duration_s for fault in arguments.fault)])
     arguments.s3_directory = arguments.s3_directory or arguments.directory / "s3"
     return arguments
 
@@ -352,7 +354,7 @@ class HostRun:
         if self.host in options.load_hosts:
             load = self.start_process("load", [*self.create_java_command("PaymentLoad.java", "-XX:+UseZGC", "-Xmx2g"), json.dumps(self.settings | {
                 "is_tracked": options.mode != "plain", "rate_per_s": options.rate / len(options.load_hosts), "warm_up_s": options.warm_up_s,
-                "duration_s": options.duration_s + 1, "first_payment": options.load_hosts.index(self.host) * 10**9, "history_file": "history",
+                "duration_s": options.load_s + 1, "first_payment": options.load_hosts.index(self.host) * 10**9, "history_file": "history",
                 "connection_count": 6})], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         if options.mode == "backup":
             self.start_backup()
@@ -376,8 +378,9 @@ class HostRun:
         sleep_until(start_ns + options.duration_s * 1e9)
         result: Json = {"counters": self.read_counters() - first_counters, "faults": faults, "start_ns": start_ns,
                         "pauses_ms": {name: [pause for line, pause in pauses.items() if line not in first_pauses[name]] for name, pauses in self.read_pauses().items()}}
+        sleep_until(start_ns + options.load_s * 1e9)
         if self.is_reporter and options.mode == "backup":
-            result["dashboard"] = self.read_dashboard(options.duration_s)
+            result["dashboard"] = self.read_dashboard(options.load_s)
         if load:
             load.wait()
             self.children.pop("load")
@@ -386,7 +389,7 @@ class HostRun:
         if self.is_reporter and options.mode == "backup":
             drain_start = time.monotonic()
             with contextlib.suppress(RuntimeError):
-                wait_until("the backlog is saved", lambda: (self.read_dashboard()["status"]["age_ms"] or 1e9) < 1000, 60)
+                wait_until("the backlog is saved", lambda: (self.read_dashboard()["status"]["age_ms"] or 1e9) < 1000, options.drain_timeout_s)
             result.update(drain_s=time.monotonic() - drain_start, cuts=json.loads(self.run_cli("cuts", "list", "--limit", 10000, "--json")),
                           status=json.loads(self.run_cli("status", "--json")))
         self.pass_barrier("drained")
