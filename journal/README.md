@@ -17,7 +17,7 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | Restore and failover | [restore-resume](restore-resume.md), [restore-speed](restore-speed.md), [restore-redesign](restore-redesign.md), [restore-at-20-gb](restore-at-20-gb.md), [promotion](promotion.md), [old-source-disks](old-source-disks.md), [fleet-failover](fleet-failover.md), [failover-speed](failover-speed.md), [rebuild-one-source](rebuild-one-source.md), [rewind](rewind.md) |
 | History | [layers](layers.md), [layer-eviction](layer-eviction.md), [archive](archive.md), [archive-metadata](archive-metadata.md), [hold-terms](hold-terms.md), [held-bases-and-detachment](held-bases-and-detachment.md) |
 | Operations | [monitoring](monitoring.md), [drills-and-stranded-writes](drills-and-stranded-writes.md), [saved-tokens](saved-tokens.md), [write-proofs](write-proofs.md), [client-evidence](client-evidence.md), [packaging](packaging.md), [operator-slips](operator-slips.md), [closed-cut-holds](closed-cut-holds.md), [cut-reports](cut-reports.md), [access-control](access-control.md) |
-| External sources | [closure-rounds](closure-rounds.md), [dependency-token](dependency-token.md), [external-waits](external-waits.md), [takeover](takeover.md), [real-services-latency](real-services-latency.md), [python-wrappers](python-wrappers.md), [replicated-services](replicated-services.md), [real-services-checker](real-services-checker.md), [real-services-faults](real-services-faults.md), [real-services-peak](real-services-peak.md), [cold-takeover](cold-takeover.md), [external-drills](external-drills.md) |
+| External sources | [closure-rounds](closure-rounds.md), [dependency-token](dependency-token.md), [external-waits](external-waits.md), [takeover](takeover.md), [real-services-latency](real-services-latency.md), [python-wrappers](python-wrappers.md), [replicated-services](replicated-services.md), [real-services-checker](real-services-checker.md), [real-services-faults](real-services-faults.md), [real-services-on-hosts](real-services-on-hosts.md), [real-services-peak](real-services-peak.md), [cold-takeover](cold-takeover.md), [external-drills](external-drills.md) |
 | PostgreSQL | [postgres-wrapper](postgres-wrapper.md), [wrapper-speed](wrapper-speed.md), [postgres-backlog](postgres-backlog.md), [postgres-markers](postgres-markers.md), [postgres-snapshots](postgres-snapshots.md), [postgres-expiry](postgres-expiry.md), [postgres-lost-commits](postgres-lost-commits.md) |
 | Kafka | [kafka-cuts](kafka-cuts.md), [kafka-restore](kafka-restore.md) |
 | S3 | [s3-markers](s3-markers.md) |
