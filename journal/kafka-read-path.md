@@ -79,8 +79,35 @@ The agent does not keep up, before or after. `ClosureRounds.java` calls the sour
 | Shipping, without the agent's compression | 184, 111 | 217, 144 |
 | The budget at 185 MB/s | 540 | 540 |
 
-**The obstacle** is that one thread does everything in sequence. It waits for each fetch, about half of the first row. Once it is 64 MiB behind, it also writes and reads the spool, which costs as much as the second fetch did.
-Each closure then covers the backlog of the last.
+### Lower loads
+
+The same machine type, one run each. After is 7efb98bc, and each build has its own wrappers. Short tokens come from a new context for every 75 records, as in `peak.toml`.
+
+| Messages a second | Median age before | Median age after | The agent's cores after |
+|---|---|---|---|
+| 100,000 with long tokens, 48 MB/s | Not run | 189 ms, at most 250 | 0.58 |
+| 150,000 with long tokens, 79 MB/s | Not run | 6.8 s | 1.13 |
+| 300,000 with short tokens, 80 MB/s | 5.4 s | **9.5 s** | 1.15 |
+
+The last row may be a regression: the spool works on the saturated thread, whereas a broker served the second fetch from its own cores. One run does not prove it.
+
+The source alone keeps up with ten closures a second at these loads. Each cell has the elapsed p50 and p99, and the mean CPU time, in ms.
+
+| Step | 100,000, long tokens: before | After | 300,000, short tokens: before | After |
+|---|---|---|---|---|
+| Observation | 2.4, 19.7, 1.2 | 2.0, 14.9, 1.0 | 2.5, 8.8, 1.2 | 2.2, 8.7, 1.3 |
+| Proposal | 7.8, 38.6, 5.7 | 7.1, 14.8, 5.2 | 13.5, 118, 9.6 | 13.6, 30.2, 10.5 |
+| Tokens | 10.3, 142, 9.4 | 3.9, 13.7, 3.6 | 8.7, 130, 7.4 | 6.4, 25.4, 6.1 |
+| Extension, with its tokens | 9.6, 99.5, 6.4 | 5.7, 33.3, 3.7 | 9.9, 110, 7.0 | 10.2, 38.7, 7.5 |
+| Shipping | 2.0, 3.2, 1.8 | 2.3, 5.6, 2.1 | 3.2, 29.1, 3.0 | 6.4, 11.3, 5.7 |
+
+### The obstacle
+
+One thread fetches, reads tokens and ships, in sequence. The agent uses 1.1 cores in every run that falls behind. At 185 MB/s the source alone exceeds its budget, and waits for fetches during half of its token scan.
+Once it is 64 MiB behind, it also writes and reads the spool, and each closure covers the backlog of the last.
+
+At 80 MB/s the source alone needs a third of a core, so the rest is in the agent, which was not profiled. The suspects are the compression on the same thread, a round of the closure for each 4 MiB of tokens,
+and the backlog of the cold start. A slowly rising load was not tried.
 
 **Wrong guess.** That decoding each distinct token once would suffice. It cut the CPU time for each record from 1.4 to 0.45 µs at 70,000 records a second on four cores, where the producers sent bursts and repeated their tokens more.
 
