@@ -41,5 +41,5 @@ The outage stops all standbys with SIGSTOP. The age is that of `status.json`, sa
 
 - An idle shard gets 1.1 kB of WAL a second, and sends its agent 4 to 7 kB.
 - At 40 shards, the commits' p99 was 4.2 to 4.8 ms when steady, and 4.0 to 4.5 in the two intervals of 3 s around the drain. On the unthrottled shard it was 7.9 to 11.0, and 7.5 to 10.5. So this drain cost production nothing measurable (KB58), but there were idle cores and no disk.
-- **The p99 age at 40 shards misses 278 ms, and I have not found why.** It has about 200 samples, from 15 s after the load's start, with 46 JVMs that had no start-up cache. Each agent was mostly idle.
+- **The p99 age at 40 shards misses 278 ms, and I have not found why.** It has about 200 samples, from 15 s after the load's start, with 46 JVMs that had no start-up cache. The measured agent was mostly idle. With `CROSSCUT_TRACE=1` the script summarizes the phases of the cuts, but that part has never run.
 - An idle agent takes 0.18 cores after a minute: 0.10 on its event loop, 0.04 on the source thread (4 ms for a cut), and 0.01 to watch the server. That was on a busy machine. The event loop's share is the next lead.
