@@ -30,6 +30,7 @@ public final class PortReservation implements Closeable {
       System.getenv().getOrDefault("CROSSCUT_LOOPBACK_ADDRESS", "127.0.0.1");
   private static final int LOWEST_PORT = 10_000;
   private static final int BLOCK_SIZE = 32;
+  private static final int MIN_BLOCK_COUNT = 192;
   private static final Path EPHEMERAL_RANGE_FILE =
       Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
@@ -88,14 +89,17 @@ public final class PortReservation implements Closeable {
     return new ServerSocket(port, 1, InetAddress.ofLiteral(HOST));
   }
 
-  /** A host whose ephemeral range covers nearly all ports gets the usual limit. */
   private static int readPortLimit() throws IOException {
     if (!Files.isReadable(EPHEMERAL_RANGE_FILE)) {
       return DEFAULT_FIRST_EPHEMERAL_PORT;
     }
-    int firstEphemeralPort =
-        Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+", -1)[0]);
-    return firstEphemeralPort >= 2 * LOWEST_PORT
+    return computePortLimit(
+        Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+", -1)[0]));
+  }
+
+  /** A host whose ephemeral range covers nearly all ports gets the usual limit. */
+  static int computePortLimit(int firstEphemeralPort) {
+    return firstEphemeralPort >= LOWEST_PORT + MIN_BLOCK_COUNT * BLOCK_SIZE
         ? firstEphemeralPort
         : DEFAULT_FIRST_EPHEMERAL_PORT;
   }

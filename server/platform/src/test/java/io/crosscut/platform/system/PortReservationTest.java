@@ -27,4 +27,10 @@ class PortReservationTest {
       }
     }
   }
+
+  @Test
+  void portsStayBelowAnEphemeralRangeThatStartsAt16384() {
+    assertThat(PortReservation.computePortLimit(16_384)).isEqualTo(16_384);
+    assertThat(PortReservation.computePortLimit(1024)).isEqualTo(32_768);
+  }
 }
