@@ -18,7 +18,7 @@ The reply to a HEAD has no error code, so a status of 400 is repeated as a GET.
 | Treat `AccessDenied` in the same way | A mistaken policy would drop every object of its duration, and need a reseed. A stall loses nothing, and ends with the grant. This is the remainder |
 
 **A mistake in the first version.** Its dependency had only the key, and for a snapshot only the first key. An acknowledgement waives equal dependencies, so a further version of that key, or a further object in a snapshot, would have flagged no cut.
-A run on processes showed that a reseed after two acknowledgements opened no break. Each version, and each snapshot's set, needs its own id.
+A run on processes showed that a reseed after two acknowledgements opened no break. Each version, and each snapshot's set, now has its own id (`eachFurtherObjectChangesTheDependency`).
 
 **Tests.** `UnreadableObjectTest`. In one run on processes, with a PostgreSQL source beside the bucket, both a seeded and a later object opened a break, cuts continued, and `acknowledge` ended it. No archived object was tested, because MinIO has none.
 

@@ -32,13 +32,24 @@ On four saturated cores it also evicted values that it still needed, and read 1.
 | 1 | The cache evicts only values that the reader has passed | 1.0 GET for each write instead of 1.4, on saturated cores |
 | 1 | Prefetches queue instead of being skipped; a marker's nodes are sent together, with predicted offsets; journal and listed versions share a commit | No clear gain: new keys were saved at a p99 of 6.4 to 9.8 s, and the cold first phase used 40% more CPU |
 | 1 | Listings are compressed, and the one after a seeding is not paced | See the million objects |
-| 2 | `ObjectClient` sends GET and HEAD with the SDK's signer and Apache's client, without the pipeline | With step 3, 0.5 to 0.6 ms of CPU for each write when warm |
+| 2 | `ObjectClient` sends GET and HEAD with the SDK's signer and Apache's client, without the pipeline | With step 3, about 0.7 ms of CPU for each write when warm |
 | 2 | The journal's end and its leader's confirmation share a round trip | Not measured alone |
 | 3 | The cache has 64 MiB of direct pages instead of 32 MiB of heap | Not measured alone. Before it, collections paused the agent for 10% of the time, for up to 287 ms |
 
-## After
+## After (7efb98bc)
 
-On 28 cores of that shared virtual machine, three runs with phases of 10 or 12 s. Its host took 54% of the CPU time in one sample, so only the second run's first phases were undisturbed.
+On 32 cores, as before, but in a later benchmark that did not alternate with the old code. In the third run the CPUs waited 904 s for their host, so the load fell short, and the run was ended before its last phase.
+
+| Phase | Closed, p50 and p99, ms | Saved, p50 and p99, ms | GET, HEAD for each write | Read for each sent byte | Agent's CPU for each write, ms |
+|---|---|---|---|---|---|
+| New keys, cold | 272, 5,645; 448, 1,557; 554, 2,251 | 2,549, 8,231; 2,042, 4,298; 936, 3,637 | 1.0, 0.0 to 0.8 | 1.05 to 1.10 | 1.2 to 1.3 |
+| New keys, second phase | 48, 1,380; 30, 541; 420, 1,291 | 125, 3,221; 62, 889; 720, 2,095 | 1.0, 0.0 to 0.4 | 1.05 to 1.07 | 0.68 to 0.73 |
+| Skewed | 499, 3,813; 405, 2,975; 702, 7,159 | 1,058, 5,407; 1,300, 5,281; 4,199, 11,377 | 0.93, 0.5 to 0.7 | 1.08 to 1.09 | 0.76 to 0.94 |
+| New keys, last phase | 56, 946; 26, 746 | 167, 2,780; 62, 1,232 | 1.0, 0.0 to 0.4 | 1.06 to 1.07 | 0.64 to 0.68 |
+
+So the typical cut of new keys is fast, but **every run misses the target of 278 ms at p99**, and skewed keys miss it at the median. They cause 371 to 401 listings in a phase. MinIO used 8 to 10 cores, and the agent about 3.
+
+Step 3 also ran on 28 cores of a virtual machine that other load tests shared, in three runs with phases of 10 or 12 s. Its host took 54% of the CPU time in one sample, so only the second run's first phases were undisturbed.
 
 | Phase | Closed, p50 and p99, ms | Saved, p99, ms | GET, HEAD for each write | Read for each sent byte | Agent's CPU for each write, ms |
 |---|---|---|---|---|---|
@@ -49,7 +60,7 @@ A restore of the last run equalled production in all 153,152 objects.
 
 ## Other limits
 
-One run each, on 4 to 28 cores of a virtual machine that other load tests shared.
+One run each, on 4 to 28 cores of that shared machine.
 
 | Case | Result |
 |---|---|
