@@ -10,7 +10,7 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | Area | Entries |
 |---|---|
 | Backup path | [shipping](shipping.md), [age-evidence](age-evidence.md), [paused-clocks](paused-clocks.md), [warm-spare](warm-spare.md), [one-writer](one-writer.md), [unreported-breaks](unreported-breaks.md), [burst-priority](burst-priority.md), [direct-frames](direct-frames.md), [protocol-details](protocol-details.md) |
-| Speed | [large-objects-and-backlogs](large-objects-and-backlogs.md), [send-path](send-path.md), [tight-disk-loss-window](tight-disk-loss-window.md), [standby-write-path](standby-write-path.md), [segment-reuse](segment-reuse.md), [burst-page-cache](burst-page-cache.md), [slow-disk](slow-disk.md), [compression](compression.md), [wire-codec](wire-codec.md), [schemas](schemas.md), [transport-cost](transport-cost.md), [wake-ups](wake-ups.md), [standby-memory](standby-memory.md), [comparisons](comparisons.md), [final-measurements](final-measurements.md), [figures-of-earlier-releases](figures-of-earlier-releases.md), [earlier-figures](earlier-figures.md) |
+| Speed | [limits-of-real-services](limits-of-real-services.md), [large-objects-and-backlogs](large-objects-and-backlogs.md), [send-path](send-path.md), [tight-disk-loss-window](tight-disk-loss-window.md), [standby-write-path](standby-write-path.md), [segment-reuse](segment-reuse.md), [burst-page-cache](burst-page-cache.md), [slow-disk](slow-disk.md), [compression](compression.md), [wire-codec](wire-codec.md), [schemas](schemas.md), [transport-cost](transport-cost.md), [wake-ups](wake-ups.md), [standby-memory](standby-memory.md), [comparisons](comparisons.md), [final-measurements](final-measurements.md), [figures-of-earlier-releases](figures-of-earlier-releases.md), [earlier-figures](earlier-figures.md) |
 | Scale | [where-the-time-goes](where-the-time-goes.md), [replica-groups](replica-groups.md), [scale-out](scale-out.md) |
 | Faults | [overload](overload.md), [separate-machines](separate-machines.md), [fault-recovery](fault-recovery.md), [log-damage](log-damage.md), [failed-fsync](failed-fsync.md), [source-damage](source-damage.md), [lost-cuts](lost-cuts.md), [stale-reports](stale-reports.md), [reconnection](reconnection.md), [slow-receivers](slow-receivers.md), [listeners-and-names](listeners-and-names.md) |
 | Life cycle | [generations](generations.md), [compaction](compaction.md), [compaction-pacing](compaction-pacing.md), [tight-disks](tight-disks.md), [compaction-throughput](compaction-throughput.md), [seeding-speed](seeding-speed.md), [verify-speed](verify-speed.md), [source-trimming](source-trimming.md), [catalog-time](catalog-time.md), [topology-changes](topology-changes.md) |
@@ -19,11 +19,11 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | Operations | [monitoring](monitoring.md), [drills-and-stranded-writes](drills-and-stranded-writes.md), [saved-tokens](saved-tokens.md), [write-proofs](write-proofs.md), [client-evidence](client-evidence.md), [packaging](packaging.md), [operator-slips](operator-slips.md), [closed-cut-holds](closed-cut-holds.md), [cut-reports](cut-reports.md), [access-control](access-control.md) |
 | External sources | [closure-rounds](closure-rounds.md), [dependency-token](dependency-token.md), [external-waits](external-waits.md), [takeover](takeover.md), [real-services-latency](real-services-latency.md), [python-wrappers](python-wrappers.md), [replicated-services](replicated-services.md), [real-services-checker](real-services-checker.md), [real-services-faults](real-services-faults.md), [real-services-on-hosts](real-services-on-hosts.md), [real-services-peak](real-services-peak.md), [cold-takeover](cold-takeover.md), [external-drills](external-drills.md) |
 | PostgreSQL | [postgres-wrapper](postgres-wrapper.md), [wrapper-speed](wrapper-speed.md), [postgres-backlog](postgres-backlog.md), [postgres-markers](postgres-markers.md), [postgres-snapshots](postgres-snapshots.md), [postgres-expiry](postgres-expiry.md), [postgres-lost-commits](postgres-lost-commits.md) |
-| Kafka | [kafka-cuts](kafka-cuts.md), [kafka-restore](kafka-restore.md) |
-| S3 | [s3-markers](s3-markers.md) |
+| Kafka | [kafka-cuts](kafka-cuts.md), [kafka-restore](kafka-restore.md), [kafka-read-path](kafka-read-path.md) |
+| S3 | [s3-markers](s3-markers.md), [s3-at-the-peak](s3-at-the-peak.md) |
 | Wrong answers | [connection-id-mac](connection-id-mac.md), [election-and-saving-states](election-and-saving-states.md), [environment-faults](environment-faults.md), [flags-from-content](flags-from-content.md), [unpreventable-cases](unpreventable-cases.md), [untracked-writes](untracked-writes.md), [verify-imports-at-a-limit](verify-imports-at-a-limit.md) |
 | Code | [module-layout](module-layout.md), [explicit-states](explicit-states.md), [connector-api](connector-api.md) |
-| Reviews | [design-review](design-review.md), [design-review-backup](design-review-backup.md), [test-changes](test-changes.md), [test-changes-speed](test-changes-speed.md), [test-changes-wrong-answers](test-changes-wrong-answers.md), [test-changes-features](test-changes-features.md), [fault-tests](fault-tests.md), [test-command](test-command.md) |
+| Reviews | [review-read-paths-kafka-postgres](review-read-paths-kafka-postgres.md), [review-read-paths-s3-recovery](review-read-paths-s3-recovery.md), [design-review](design-review.md), [design-review-backup](design-review-backup.md), [test-changes](test-changes.md), [test-changes-speed](test-changes-speed.md), [test-changes-wrong-answers](test-changes-wrong-answers.md), [test-changes-features](test-changes-features.md), [fault-tests](fault-tests.md), [test-command](test-command.md) |
 | Outside tests | [promises-external](promises-external.md), [promises-failover](promises-failover.md), [promises-history](promises-history.md), [retest-postgres-and-core](retest-postgres-and-core.md), [retest-kafka-and-s3](retest-kafka-and-s3.md), [retest-recovery-and-archive](retest-recovery-and-archive.md), [intermittent-tests](intermittent-tests.md); their scripts are in [repro](repro) |
 | Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md), [coordinator-incarnations](coordinator-incarnations.md) |
 | Security | [mutual-tls](mutual-tls.md), [epoch-authentication](epoch-authentication.md), [fuzzing](fuzzing.md) |

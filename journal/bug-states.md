@@ -1,6 +1,6 @@
 # States of the bugs from KB1001 on
 
-The state of each id at 455a5378. KB1001 to KB1955 were listed for 8636c883, and the ids from KB2101 on were found later.
+The state of each id at 42fd15ef. KB1001 to KB1955 were listed for 8636c883, and the ids from KB2101 on were found later.
 A model compiled this from the code, the fixes' journal files and the reports of their authors and testers. The
 [known issues](../docs/known-issues.md) describe what still affects users.
 
@@ -54,7 +54,7 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 | KB1510 | run | [kb1510-marker-time](kb1510-marker-time.md) |
 | KB1603 | test | [kb1603-seeding-large-records](kb1603-seeding-large-records.md). The script also passed without the fix |
 | KB1604 | run | [kb1604-marker-backlog-heap](kb1604-marker-backlog-heap.md) |
-| KB1606 | run | [kb1606-kafka-backlog-fetches](kb1606-kafka-backlog-fetches.md). A backlog is still fetched 2.8 times |
+| KB1606 | run | [kb1606-kafka-backlog-fetches](kb1606-kafka-backlog-fetches.md). |
 | KB1701, KB1704 | run | [kb1701-s3-unrestorable-cuts](kb1701-s3-unrestorable-cuts.md) |
 | KB1702, KB1705 | test | [kb1702-unusual-kafka-content](kb1702-unusual-kafka-content.md) |
 | KB1703 | run | [kb1702-unusual-kafka-content](kb1702-unusual-kafka-content.md) |
@@ -84,6 +84,15 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 | KB2331 | run | [kb2331-kafka-marker-version](kb2331-kafka-marker-version.md), [kb2331-s3-released-markers](kb2331-s3-released-markers.md) |
 | KB2332 | run | [kb2332-consumed-tokens](kb2332-consumed-tokens.md) |
 | KB2361 | run | [kb1152-promotion-dropped-by-recover](kb1152-promotion-dropped-by-recover.md) |
+| KB1034, KB2441, KB2442 | test | Snappy loads from the installation; [kafka-read-path](kafka-read-path.md) |
+| KB1212, KB1213 | test | [kb1213-sql-scripts](kb1213-sql-scripts.md) |
+| KB1054, KB1804, KB1854 | test | XXHASH only against a stub; [s3-at-the-peak](s3-at-the-peak.md) |
+| KB1605 | run | [s3-at-the-peak](s3-at-the-peak.md) |
+| KB2101, KB2521 | test | An outdated rebuilt directory stays diverged; recoveries have ids |
+| KB2362, KB2363 | run | A rebuild fences open transfers; recoveries have ids |
+| KB2481 | run | [kb2481-s3-backlog-one-delta-at-a-time](kb2481-s3-backlog-one-delta-at-a-time.md) |
+| KB2501, KB2502, KB2503 | run | [wrapper-speed](wrapper-speed.md), [postgres-backlog](postgres-backlog.md) |
+| KB2562, KB2569 | test | [kb2562-signed-accept-encoding](kb2562-signed-accept-encoding.md), [kb2569-ports-in-the-ephemeral-range](kb2569-ports-in-the-ephemeral-range.md) |
 
 ## Partly fixed
 
@@ -97,15 +106,11 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 | KB1031 | test | 0fdc8bd0: the others ship after 30 s (`ExternalSimulationTest.seedsNoOtherSourceWhileOneIsAbsent`) | No cut is saved meanwhile |
 | KB1035 | reading | 0fdc8bd0: [a lost Raft log](closure-rounds.md) causes no reseed | Over 8 MiB of unshipped markers can |
 | KB1041 | reading | 0fdc8bd0: roles, and an encrypted archive | The standbys' data is neither encrypted nor authenticated |
-| KB1047 | reading | 0fdc8bd0: [measured](real-services-latency.md) at up to 5% of the peak | The loss window misses its target |
-| KB1049 | reading | 0fdc8bd0: `DriverSession` prepares the wrapper's statements | The latency was not measured again |
 | KB1053 | reading | 0fdc8bd0: `demo` and `bench` run real servers. [Independent tests](promises-external.md) | AWS, PgBouncer, PostgreSQL 16 and 17, older brokers, `ArchitectureTest` |
 | KB1060 | reading | 0fdc8bd0: 13,200 seeds, [a promise check](final-check.md) and new figures | No 100,000 seeds, and no range since these fixes |
 | KB1101, KB1102, KB1155 | run | [kb1101-waiver-of-all-runs](kb1101-waiver-of-all-runs.md) | A run that no witness saw, or before the last 64, opens a new break |
 | KB1151 | run | [kb1151-cancelled-download](kb1151-cancelled-download.md) | A write that has passed its check can finish |
-| KB1152, KB1153 | run | [kb1152-promotion-dropped-by-recover](kb1152-promotion-dropped-by-recover.md) | An excluded standby that reaches no peer serves frames; the dropped services can connect; KB2363 |
 | KB1203 | test | [kb1203-deposed-postgres-primary](kb1203-deposed-postgres-primary.md) | The promotion of a replica that the agent cannot reach |
-| KB1212, KB1213 | run | [kb1213-jdbc-equivalence](kb1213-jdbc-equivalence.md) | Python does not split a script, which can take the snapshot early or commit without a token |
 | KB1215 | run | [kb1215-settings-after-start](kb1215-settings-after-start.md) | S3's lifecycle rules and journal settings are inspected only at the start |
 | KB1302, KB1403 | run | [kb1302-deposed-kafka-leader](kb1302-deposed-kafka-leader.md), [kb1403-deposed-journal-leader](kb1403-deposed-journal-leader.md) | The agent reaches only the deposed leader, which was the only in-sync replica |
 | KB1303 | run | [kb1303-carried-dependencies](kb1303-carried-dependencies.md) | Dependencies beyond 60 s or the size limits, or read from a store that is not backed up, only count as untracked |
@@ -115,27 +120,27 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 | KB1402 | test | [kb1402-s3-seeding-accepts-loss](kb1402-s3-seeding-accepts-loss.md) | Only the newest and recent versions are compared if the last cut is over a day old, and only the newest if its marker node is gone |
 | KB1404 | test | [kb1303-carried-dependencies](kb1303-carried-dependencies.md) | Dependencies beyond 60 s or the size limits, or read from a store that is not backed up, only count as untracked |
 | KB1707 | run | [kb1508-postgres-production-load](kb1508-postgres-production-load.md) | The shutdown waits 5 s instead of 60 |
-| KB1804 | test | [kb1804-s3-aws-defaults](kb1804-s3-aws-defaults.md) | XXHASH checksums are unverified; not run on AWS |
 | KB1806 | test | [kb1804-s3-aws-defaults](kb1804-s3-aws-defaults.md) | A delete marker that expires before any cut has it is a missing dependency |
 | KB1853 | test | [kb1407-stalled-closures](kb1407-stalled-closures.md) | Above 4 MiB of markers, no cut is closed |
-| KB1854 | test | [kb1407-stalled-closures](kb1407-stalled-closures.md) | S3's `MarkerBuilder.includeJournal` takes a whole backlog in one call |
 | KB1855 | test | [kb1855-unchecked-connector-exception](kb1855-unchecked-connector-exception.md) | `comparePositions`, `getMarker`, `releaseWriterState` and `StagedUploads` |
 | KB1857 | test | [kb1857-evicted-alert-proofs](kb1857-evicted-alert-proofs.md) | A break waives only 64 runs |
-| KB1951 | reading | 5ddf1dcc, 8aa473de, 4a1bc6f8 and 6075d066 remove test races | No complete CI run had passed when this was written |
-| KB2101, KB2102, KB2103 | run | [kb2101-rebuild-of-one-source](kb2101-rebuild-of-one-source.md) | In that order: a stale directory can be started by hand; a reseed of the other database hides its commit; a diverged source's former agent blocks the new one. See also KB2362 |
 | KB2303 | run | [kb1205-postgres-runs-and-seedings](kb1205-postgres-runs-and-seedings.md) | After a further clean restart, the dependency only counts as untracked |
+| KB1001 | test | A hidden key normally causes no divergence | KB363; a takeover; KB2564 |
+| KB1006 | test | An inherited token is counted | A race with an intent, which has an expected failure |
+| KB1011 | test | A new agent reads 4 MiB of earlier tokens | Commits without row changes, in its first cut |
+| KB1027 | run | An object with a customer-provided key flags the cut | `AccessDenied` stops the cuts |
+| KB1029, KB1030, KB1047, KB1048, KB1049 | run | [limits-of-real-services](limits-of-real-services.md); KB1030 only by a test | The misses in that table |
+| KB1152, KB1153 | test | [kb1152-promotion-dropped-by-recover](kb1152-promotion-dropped-by-recover.md) | A command that reaches only the dropped standby; services of an earlier release |
+| KB1802 | test | Markers hold unlogged sequences | New, locked or unreadable sequences, and more than 500 |
+| KB1951 | run | [intermittent-tests](intermittent-tests.md) | Several tests rest on time margins |
+| KB2102, KB2103 | test | [kb2101-rebuild-of-one-source](kb2101-rebuild-of-one-source.md) | A diverged database that still serves; a diverged source's former agent blocks the new one |
+| KB2401, KB2421, KB2504 | run | [cold-takeover](cold-takeover.md), [real-services-on-hosts](real-services-on-hosts.md), [kb2504-distant-replica](kb2504-distant-replica.md) | In that order: a takeover can exceed a second; the peak; one round trip in each proposal |
+| KB2522, KB2561 | test | [kb2522-dropped-standby-stops-cuts](kb2522-dropped-standby-stops-cuts.md), [kb2561-sequence-session-at-max-connections](kb2561-sequence-session-at-max-connections.md) | A dropped switchover can seal production; a new session after 2 s without a cut |
 
 ## Open
 
 | Ids | Evidence | Bug |
 |---|---|---|
-| KB1001, KB1054 | test | MinIO lists no `a/b` while `a` exists. `VersionListingTest` has the expected failure (KB363), and still asserts the false divergence |
-| KB1006 | reading | An untracked S3 version that has its key's metadata token or races with an intent is not counted (`MarkerDraft`) |
-| KB1011 | reading | A new PostgreSQL agent can overcount untracked commits (`TokenScanner`). The atomic autocommit batch is documented |
-| KB1017 | reading | While Kafka is down, S3 deletes, copies and multipart completions are untracked |
-| KB1018 | reading | A missing dependency that is reported during `acknowledge` voids it ([flags-from-content](flags-from-content.md)) |
-| KB1027 | reading | One unreadable S3 object stops all cuts |
-| KB1034 | reading | Snappy extracts its library into the temporary directory; the failure is inferred |
 | KB1036, KB1050, KB1051, KB1052 | reading | Missed figures; [open-work](open-work.md#speed) has the present ones |
 | KB1043 | reading | Restored ACLs and locks are documented as absent, but the security guide covers no external connector |
 | KB1056, KB1057, KB1058, KB1059 | reading | Weak checks that [open-work](open-work.md#checks-that-are-weaker-than-they-should-be) still lists, at least in part |
@@ -143,11 +148,10 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 | KB1156 | run | Errors in a `[[standin]]` table name no line |
 | KB1157 | run | A truncated stand-in object gives `DOWNLOAD_LOST` |
 | KB1158 | run | A transfer above 128 MiB commits |
-| KB1605 | run | A batch deletion in a flat MinIO bucket stalls the cuts, for 29 s in the latest run |
-| KB1802 | test | A restore resets unlogged sequences. `RestoreTest` has the expected failure, and `doctor` names them |
 | KB1901, KB1902, KB1903 | reading | False outages, a decreasing age and green failed nodes. `AgeHistory` and the dashboard's files are unchanged |
-| KB2362 | run | A rebuild splits a transfer if the other database's service is down while its agent runs |
-| KB2363 | run | After two recoveries that omit different standbys, the peers adopt a returning standby's forgotten promotion, and drop confirmed cuts |
+| KB1017, KB1018 | test | S3 calls are untracked while Kafka is down; a loss during `acknowledge` voids it. Both have expected failures |
+| KB2422, KB2461, KB2462, KB2482, KB2505 | run | [limits-of-real-services](limits-of-real-services.md), and the known issues |
+| KB2563, KB2564, KB2565, KB2566, KB2567, KB2568 | reading | The leads of the two `review-read-paths-*.md` files. Most are side effects of fixes |
 
 ## Missing feature
 
@@ -159,7 +163,7 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 
 | Ids | Evidence | Page |
 |---|---|---|
-| KB1007, KB1008, KB1009, KB1010, KB1021, KB1024, KB1028, KB1029, KB1030, KB1033, KB1048 | reading | [PostgreSQL](../docs/reference/postgres.md), [Kafka](../docs/reference/kafka.md), [S3](../docs/reference/s3.md) |
+| KB1007, KB1008, KB1009, KB1010, KB1021, KB1024, KB1028, KB1033 | reading | [PostgreSQL](../docs/reference/postgres.md), [Kafka](../docs/reference/kafka.md), [S3](../docs/reference/s3.md) |
 | KB1019 | reading | [Damage](../docs/guides/damage.md) |
 | KB1020, KB1039 | reading | [Changelog](../CHANGELOG.md) |
 | KB1022, KB1044 | reading | [Client](../docs/guides/client.md) |
@@ -178,10 +182,10 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 
 | State | Ids | By run | By test | By reading |
 |---|---|---|---|---|
-| Fixed | 96 | 69 | 25 | 2 |
-| Partly fixed | 42 | 20 | 15 | 7 |
-| Open | 28 | 6 | 3 | 19 |
+| Fixed | 115 | 76 | 37 | 2 |
+| Partly fixed | 50 | 23 | 23 | 4 |
+| Open | 29 | 8 | 2 | 19 |
 | Missing feature | 1 | 0 | 0 | 1 |
-| Documented design limit | 22 | 0 | 0 | 22 |
+| Documented design limit | 19 | 0 | 0 | 19 |
 | Not examined | 9 | 0 | 0 | 9 |
-| Total | 198 | 95 | 43 | 60 |
+| Total | 223 | 107 | 62 | 54 |

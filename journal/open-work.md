@@ -6,7 +6,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 ## Open bugs
 
 The [known issues](../docs/known-issues.md) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
-file `kbNNN-*.md` here, or is in [flags-from-content.md](flags-from-content.md). [bug-states.md](bug-states.md) has the ids from KB1001 on. The next free id is KB2401.
+file `kbNNN-*.md` here, or is in [flags-from-content.md](flags-from-content.md). [bug-states.md](bug-states.md) has the ids from KB1001 on. The next free id is KB2601.
 
 No fix has been built for KB36, KB38, KB60 and KB282, or for the remainders of KB30, KB105, KB107 and KB180. These have no test:
 
@@ -22,7 +22,8 @@ No fix has been built for KB36, KB38, KB60 and KB282, or for the remainders of K
 
 1. The open and partly fixed bugs of [bug-states.md](bug-states.md), worst first. Those under "Without a test" in the known issues need expected-failure tests.
 2. The leads of the three `promises-*.md` and three `retest-*.md` files. Many fixes were only read by their second tester, and those that landed after it had none; each file says which.
-3. The fixes' costs are unmeasured: confirming Kafka's leaders and PostgreSQL's replicas for each cut, the longer tokens, and the checksums of PostgreSQL's copies.
+3. The changes since f9a7ff99 (new read paths, recovery ids, unlogged sequences, observation times) were only read by their second readers: see the two `review-read-paths-*.md` files. Nobody has tried to break them on real processes,
+   and many of their tests were not repeated under contention. [limits-of-real-services.md](limits-of-real-services.md) has the missed targets. Rounds of 32 MiB have run under load only twice, without a restore.
 4. No stored fixture has cuts of real services from 8636c883. Its markers were undecodable for some time (KB2331), and only their bytes are pinned now.
 5. Structural checks that are not built: a simulated deposed source leader and returning standby with mutants, and a seeded round trip for PostgreSQL.
 
@@ -36,7 +37,7 @@ A restore key can end other readers' leases, and after a fleet's promotion every
 
 In this order:
 
-1. **Wrong answers:** KB400 (a time or fingerprint in the stored token would end it) and KB363. A PostgreSQL replica that `addresses` lacks and that the agent never saw connected can still reveal a lost commit without a flag; that has no test.
+1. **Wrong answers:** KB363, and the rest of KB400. A PostgreSQL replica that `addresses` lacks and that the agent never saw connected can still reveal a lost commit without a flag; that has no test.
    A wait relies on clocks within 5 s after a loss. No cluster test waits for a lost Kafka record.
 2. **KB541 first:** one stall without an end, whose logs were not kept; four further runs did not repeat it. The takeover's excuses in `ProgressMonitor` and the S3 agent's shorter Kafka timeouts are the newest code on that path.
    **Freshness through faults** ([real-services-faults.md](real-services-faults.md), [final-measurements.md](final-measurements.md)): the target of 500 ms beyond a service's outage is missed. Beside a throttled broker a closure takes 3 to 5 periods,
@@ -49,7 +50,7 @@ In this order:
    By reading, two agents can hash one marker differently if one lacks the next epoch's record, which causes a reseed. `MarkerFollower.continuesJournal` has no mutant, and no test has a lost write during a long absence.
 6. **No failover onto hosts,** and no warm copy of Kafka or S3: the connectors lack `PlacementSupport`, and `HostNodes` starts only `crosscut` nodes. `init` writes only stand-in tables. A drill does not read back what it loads.
 7. The comparisons with streaming replication, a Kafka mirror, rclone and pgBackRest have not run.
-8. Every node has all connectors' jars on its class path. Snappy extracts its library into the temporary directory. `ArchitectureTest` does not see the connectors' modules. The Python package has no asyncio wrappers or wait client.
+8. Every node has all connectors' jars on its class path. `ArchitectureTest` does not see the connectors' modules. The Python package has no asyncio wrappers or wait client.
 
 Kafka producers of transaction version 1 that always commit again within a round delay the cuts. Not tested: AWS, PgBouncer, PostgreSQL 16 and 17, and brokers before 4.4.
 
@@ -98,6 +99,7 @@ The set-up of `reseedsWhenThePreviousGroupLosesABaseThatTheNewGroupNeeds` depend
 
 None of these is reproduced on a quiet machine.
 
+- **Elections:** after a measured latency of 2 s, `RaftTiming` waits 10 to 45 s for an election. That may be why `FleetFailoverTest` [had no catalog leader](test-command.md#eight-cores) on starved cores.
 - **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
 - **Expiry:** the content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
