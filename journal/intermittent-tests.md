@@ -38,6 +38,14 @@ The other Kafka and S3 suspects, and the tests of the last stage, were not repea
 | 5ddf1dcc, all jobs at once | Eight other builds and clusters | Stopped after 23 minutes. The machine's 125 GB were exhausted for ten of them, at a load average above 1,000. Five tests failed or timed out in that period; `connectors`, `mutants` and `monitoring` had passed |
 | c3208b32, in stages | Up to eight other builds and clusters | 31:31. One deterministic failure: a fix had moved PostgreSQL's probe before the check of its slot, so `InspectionTest` got another error. 455a5378 restores that order |
 | bfbb7755, in stages | Nothing | One failure, a race in `PromotionSafetyTest` that needs a fast machine. Its promoted service took a write within a second of the promotion, before any epoch had opened, and the test took the earlier timeline's cut for that write's. The kept logs showed it. That test and `PromoteTest` now also wait for a cut of the new timeline |
+| f9a7ff99, on 32 cores | Nothing | Passed in 28 minutes |
+| f9a7ff99, on 8 cores | Eight other builds | `checks` and `scenarios` passed. The mutants and the tests on processes were stopped, to change the JVM options |
+| 2ffe3e80's changes, on 8 cores | The same | Stopped after 18 classes on processes. `FleetFailoverTest` [found no catalog leader](test-command.md#eight-cores) |
+| 7efb98bc, on 8 cores | One build at a low priority | `servers`, `checks`, `latency` and 27 classes on processes passed. Stopped, because it would have taken two hours |
+| cb8c04ee, on 8 cores | Other jobs, for a part | `checks`, `modules`, `connectors`, `archive` and `monitoring` passed. Nothing else ran to its end |
+| c62fe5c2, `--large` on 32 cores | Nothing | `system` and 100 mutants passed. `PostgresExpiryTest` failed, because of KB2569 |
+| 42fd15ef, on 32 cores | Each other | `external` and `scenarios` passed |
+| 42fd15ef, on 8 cores | Other jobs, at first | The classes of `system` and `external` that CI runs, and that 7efb98bc had not reached, passed |
 
 Two failures occurred outside those runs. `SourceFailureScenarioTest` failed because its faults did not reach a new connector method, which they now do. `FleetFailoverTest` found no catalog leader within 10 s once, on three cores
 beside a complete run. Its logs were not found, so starvation is only the probable cause.

@@ -89,3 +89,9 @@ The same two jobs take 11 minutes on 32 cores. The whole suite would therefore h
 
 So two clusters now run at once, and the mutants and the classes in `scripts/large-tests.txt` run only with `--large`, unchanged.
 The question for a 32-core machine: does `scripts/test --large` pass, and how long does each class take there?
+
+It passed in 15 minutes, except for [a port collision](kb2569-ports-in-the-ephemeral-range.md); the `external` job passed after that fix. A class takes about twice its 32-core time alone on 8 cores, 3.5 times beside a second cluster, and 4.5 times beside two.
+The list has the classes of about 45 s or more, except `ApplicationTest`, which runs Python's checks, and `PaymentClosureTest`.
+
+**The present `scripts/test` has not run in one piece.** Its [parts](intermittent-tests.md#complete-runs) add up to about 70 minutes on 8 cores: 11 for the build, `servers`, `checks` and `latency`, an estimated 32 for `system` and `external`,
+18 for the unit tests, and an estimated 9 for `scenarios`.
