@@ -18,7 +18,7 @@ import io.crosscut.kafka.restore.KafkaRestore;
 import io.crosscut.kafka.source.KafkaSource;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
-import io.crosscut.platform.UsageException;
+import io.crosscut.platform.InvalidKeyException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,17 +48,19 @@ public final class KafkaConnector implements ServerConnector, WriteDecoding, Wai
   @Override
   public void validateSources(ClusterView cluster, List<SourceTopology> committedSources) {
     List<KafkaConfig> tables = cluster.listSources(KafkaConfig.class);
-    for (KafkaConfig table : tables) {
+    for (int index = 0; index < tables.size(); index++) {
+      KafkaConfig table = tables.get(index);
+      String key = "kafka[" + index + "]";
       if (table.topics().isEmpty()) {
-        throw new UsageException(
-            "[[kafka]] '" + table.name() + "' has no topics; list those to back up in that key");
+        throw new InvalidKeyException(key, "has no topics; list those to back up in that key");
       }
-      for (KafkaConfig other : tables) {
-        if (!other.name().equals(table.name()) && other.sharesBrokerWith(table)) {
-          throw new UsageException(
-              ("[[kafka]] '%s' and '%s' name the same broker; list all topics of a cluster in one"
+      for (KafkaConfig other : tables.subList(0, index)) {
+        if (other.sharesBrokerWith(table)) {
+          throw new InvalidKeyException(
+              key + ".bootstrap_servers",
+              ("and those of '%s' name the same broker; list all topics of a cluster in one"
                       + " table, because a transaction can span them")
-                  .formatted(table.name(), other.name()));
+                  .formatted(other.name()));
         }
       }
     }

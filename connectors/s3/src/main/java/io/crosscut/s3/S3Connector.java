@@ -15,7 +15,7 @@ import io.crosscut.connector.source.Source;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.Disk;
-import io.crosscut.platform.UsageException;
+import io.crosscut.platform.InvalidKeyException;
 import io.crosscut.s3.restore.BucketLoader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,12 +47,15 @@ public final class S3Connector
   @Override
   public void validateSources(ClusterView cluster, List<SourceTopology> committedSources) {
     Map<String, String> sourceNamesByBucket = new HashMap<>();
-    for (S3Config source : cluster.listSources(S3Config.class)) {
+    List<S3Config> sources = cluster.listSources(S3Config.class);
+    for (int index = 0; index < sources.size(); index++) {
+      S3Config source = sources.get(index);
       String otherName = sourceNamesByBucket.put(source.bucket(), source.name());
       if (otherName != null) {
-        throw new UsageException(
-            "the [[s3]] tables '%s' and '%s' both have bucket '%s'; tokens name a bucket only by its name, so remove one"
-                .formatted(otherName, source.name(), source.bucket()));
+        throw new InvalidKeyException(
+            "s3[" + index + "].bucket",
+            "'%s' is also that of '%s'; tokens name a bucket only by its name, so remove one table"
+                .formatted(source.bucket(), otherName));
       }
     }
   }

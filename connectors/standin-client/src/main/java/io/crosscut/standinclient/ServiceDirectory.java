@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -53,22 +54,17 @@ public final class ServiceDirectory {
     this.timeline = timeline;
     this.addressesByStream = new HashMap<>(addressesByStream);
     hashedCountsByPrefix = countHashedStreams(addressesByStream.keySet());
-    Map<String, List<String>> streamsByPrefix = new TreeMap<>();
-    for (String stream : new TreeSet<>(addressesByStream.keySet())) {
-      String prefix = getPrefix(stream);
-      int hashedCount = hashedCountsByPrefix.getOrDefault(prefix, 1);
-      hashedCountsByStream.put(stream, hashedCount);
-      List<String> streams = streamsByPrefix.computeIfAbsent(prefix, key -> new ArrayList<>());
-      String expectedStream =
-          streams.size() < hashedCount
-              ? prefix + streams.size()
-              : formatAddedStream(prefix, streams.size());
-      if (!addressesByStream.containsKey(expectedStream)) {
-        throw new IllegalArgumentException(
-            "stream '" + expectedStream + "' is missing; number the streams from 0 without gaps");
-      }
-      streams.add(expectedStream);
+    Optional<String> missingStream = findMissingStream(addressesByStream.keySet());
+    if (missingStream.isPresent()) {
+      throw new IllegalArgumentException(describeMissingStream(missingStream.get()));
     }
+    Map<String, List<String>> streamsByPrefix = listExpectedStreams(addressesByStream.keySet());
+    streamsByPrefix.forEach(
+        (prefix, streams) ->
+            streams.forEach(
+                stream ->
+                    hashedCountsByStream.put(
+                        stream, hashedCountsByPrefix.getOrDefault(prefix, 1))));
     shards = List.copyOf(requireNonNullElse(streamsByPrefix.remove(DATABASE_PREFIX), List.of()));
     objectPartitions =
         List.copyOf(requireNonNullElse(streamsByPrefix.remove(OBJECTS_PREFIX), List.of()));
@@ -77,6 +73,34 @@ public final class ServiceDirectory {
             partitionsByTopic.put(
                 prefix.substring(prefix.indexOf('/') + 1, prefix.length() - 1),
                 List.copyOf(streams)));
+  }
+
+  /** Returns the first stream that is needed to number each group of {@code streams} from 0. */
+  public static Optional<String> findMissingStream(Set<String> streams) {
+    return listExpectedStreams(streams).values().stream()
+        .flatMap(List::stream)
+        .filter(stream -> !streams.contains(stream))
+        .findFirst();
+  }
+
+  /** Returns the error message for a result of {@link #findMissingStream}. */
+  public static String describeMissingStream(String stream) {
+    return "stream '" + stream + "' is missing; number the streams from 0 without gaps";
+  }
+
+  /** Returns, by prefix and in order, the names that {@code streams} have if they have no gap. */
+  private static Map<String, List<String>> listExpectedStreams(Set<String> streams) {
+    Map<String, Integer> hashedCounts = countHashedStreams(streams);
+    Map<String, List<String>> streamsByPrefix = new TreeMap<>();
+    for (String stream : streams) {
+      String prefix = getPrefix(stream);
+      List<String> group = streamsByPrefix.computeIfAbsent(prefix, key -> new ArrayList<>());
+      group.add(
+          group.size() < hashedCounts.getOrDefault(prefix, 1)
+              ? prefix + group.size()
+              : formatAddedStream(prefix, group.size()));
+    }
+    return streamsByPrefix;
   }
 
   /** Returns the name of a stream that is added to a group, such as {@code db/added/40}. */

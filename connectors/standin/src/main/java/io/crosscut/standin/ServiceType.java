@@ -1,6 +1,6 @@
 package io.crosscut.standin;
 
-import io.crosscut.platform.UsageException;
+import io.crosscut.platform.InvalidKeyException;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -34,36 +34,30 @@ public enum ServiceType {
         .findFirst()
         .orElseThrow(
             () ->
-                new UsageException(
-                    "service '"
-                        + standin.service()
-                        + "' of [[standin]] '"
-                        + standin.name()
-                        + "' is unknown; use one of "
-                        + List.of(values())));
+                new InvalidKeyException(
+                    "service",
+                    "'%s' is unknown; use one of %s"
+                        .formatted(standin.service(), List.of(values()))));
   }
 
+  /**
+   * Throws an {@link InvalidKeyException} for a key of {@code standin} that this service refuses.
+   */
   void validateStandin(StandinConfig standin) {
-    String table = "[[standin]] '" + standin.name() + "'";
     for (String stream : standin.streams()) {
       if (!stream.startsWith(streamPrefix)) {
-        throw new UsageException(
-            "stream '"
-                + stream
-                + "' of "
-                + table
-                + " does not belong to service '"
-                + this
-                + "'; start its name with "
-                + streamPrefix);
+        throw new InvalidKeyException(
+            "streams",
+            "has '%s', which does not belong to service '%s'; start its name with %s"
+                .formatted(stream, this, streamPrefix));
       }
     }
     if (standin.streams().size() > MAX_STREAM_COUNT) {
-      throw new UsageException(
-          table + " has more than " + MAX_STREAM_COUNT + " streams; move some to another table");
+      throw new InvalidKeyException(
+          "streams", "has more than " + MAX_STREAM_COUNT + " streams; move some to another table");
     }
     if (standin.retentionS() != null && this != QUEUE) {
-      throw new UsageException("retention_s of " + table + " applies to a queue only; remove it");
+      throw new InvalidKeyException("retention", "applies to a queue only; remove it");
     }
   }
 

@@ -1,7 +1,7 @@
 package io.crosscut.platform;
 
 /** A validator's refusal of one key. The file's reader adds the file name and the line number. */
-public final class InvalidKeyException extends RuntimeException {
+public final class InvalidKeyException extends UsageException {
   private final String key;
   private final String problem;
 

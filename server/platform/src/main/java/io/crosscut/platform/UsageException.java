@@ -1,7 +1,7 @@
 package io.crosscut.platform;
 
 /** Wrong usage or configuration. The message names the cause and the remedy; the exit code is 2. */
-public final class UsageException extends RuntimeException {
+public sealed class UsageException extends RuntimeException permits InvalidKeyException {
   public UsageException(String message) {
     super(message);
   }

@@ -1,13 +1,11 @@
 package io.crosscut.cli;
 
-import io.crosscut.connector.Connectors;
 import io.crosscut.platform.Names;
 import io.crosscut.platform.UsageException;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.config.ConfigFiles;
 import io.crosscut.protocol.session.ProcessAddresses;
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -67,12 +65,7 @@ public final class ConfigOption {
     if (initialConfig != null) {
       return initialConfig;
     }
-    ClusterConfig config = ConfigFiles.read(file);
-    try {
-      Connectors.validateSources(config, List.of());
-    } catch (UsageException e) {
-      throw new UsageException(file + ": " + e.getMessage(), e);
-    }
+    ClusterConfig config = ConfigFiles.readWithValidSources(file);
     ProcessAddresses.followFile(file, config, nodeName);
     initialConfig = config;
     return config;

@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +104,29 @@ class CertificateCommandsTest {
     Path file = directory.resolve("crosscut.toml");
     Files.writeString(file, Files.readString(file).replaceFirst(pattern, replacement));
     assertThat(runCommand(2, "config", "check")).contains(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "db/1 | db/70 | standin[0].streams is refused: stream 'db/1' is missing",
+        "db/1 | db/01 | standin[0].streams is refused: stream name 'db/01' is invalid",
+        "db/1 | objects/70 | standin[0].streams has 'objects/70'",
+        "service = .queue. | service = 'cache' | standin[1].service 'cache' is unknown",
+        "(?=service = .database.) | retention = '1d' # | standin[0].retention applies to a queue"
+      })
+  void errorInAStandinTableNamesItsLineAndKey(
+      String pattern, String replacement, String expectedMessage) throws IOException {
+    runCommand(0, "init");
+    Path file = directory.resolve("crosscut.toml");
+    List<String> original = Files.readAllLines(file);
+    Files.writeString(
+        file, Files.readString(file).replaceFirst(pattern, replacement.replace('#', '\n')));
+    int editedIndex = Arrays.mismatch(original.toArray(), Files.readAllLines(file).toArray());
+
+    assertThat(runCommand(2, "config", "check"))
+        .contains("crosscut.toml: line " + (editedIndex + 1) + ": " + expectedMessage);
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
@@ -46,7 +47,24 @@ public final class ConfigFiles {
 
   /** Returns a valid configuration, or throws a {@link UsageException} that names the key. */
   public static ClusterConfig read(Path file) {
-    ClusterConfig config = TomlFiles.parseFile(file, ClusterConfig.class, ConfigFiles::parseConfig);
+    return read(file, _ -> {});
+  }
+
+  /** Acts like {@link #read(Path)}, and also lets each connector validate its tables together. */
+  public static ClusterConfig readWithValidSources(Path file) {
+    return read(file, config -> Connectors.validateSources(config, List.of()));
+  }
+
+  private static ClusterConfig read(Path file, Consumer<ClusterConfig> validator) {
+    ClusterConfig config =
+        TomlFiles.parseFile(
+            file,
+            ClusterConfig.class,
+            (root, reader) -> {
+              ClusterConfig parsed = parseConfig(root, reader);
+              validator.accept(parsed);
+              return parsed;
+            });
     TlsConfig tls = requireNonNullElse(config.tls(), new TlsConfig(null, null));
     Path defaultTlsDirectory =
         file.toAbsolutePath().normalize().resolveSibling(DEFAULT_TLS_DIRECTORY);

@@ -2,14 +2,12 @@ package io.crosscut.protocol.config;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.crosscut.connector.Connectors;
 import io.crosscut.platform.UsageException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
@@ -45,12 +43,11 @@ public final class ConfigWatcher implements Closeable {
       byte[] previousContent = content;
       content = Files.readAllBytes(file);
       ClusterConfig edited =
-          Arrays.equals(content, previousContent) ? config : ConfigFiles.read(file);
+          Arrays.equals(content, previousContent) ? config : ConfigFiles.readWithValidSources(file);
       if (!edited.clusterId().equals(config.clusterId())) {
         throw new UsageException("cluster_id cannot change while the node runs");
       }
       if (!edited.equals(config)) {
-        Connectors.validateSources(edited, List.of());
         listener.accept(edited);
         config = edited;
       }

@@ -109,6 +109,8 @@ public final class TomlFiles {
       throw new UsageException(file + ": " + new TomlErrors(text).describeError(e, type), e);
     } catch (InvalidKeyException e) {
       throw new UsageException(file + ": " + new TomlErrors(text).describeError(e), e);
+    } catch (UsageException e) {
+      throw new UsageException(file + ": " + e.getMessage(), e);
     }
   }
 
