@@ -43,6 +43,9 @@ final class OversizedTransferTest {
               .toList();
 
       assertFailsWith(database.insertAtomically(rows), Code.INVALID_REQUEST);
+      // Only the prepare of the last shard exceeds the limit.
+      assertFailsWith(
+          database.insertAtomically(rows.subList(0, 2 * ROWS_PER_SHARD)), Code.INVALID_REQUEST);
       assertThat(database.get(0, "0").join()).isEmpty();
       database.insertAtomically(List.of(rows.getFirst(), rows.getLast())).join();
       assertThat(database.get(0, "0").join()).isPresent();

@@ -221,17 +221,19 @@ final class TransactionTable {
       throw new IllegalArgumentException(
           "transaction " + id + " is already prepared on this shard");
     }
+    ByteBuffer value = prepare.encode();
+    long remainingBytes = MAX_PENDING_BYTES - countHeapBytes(prepare, value.remaining());
+    // The first comparison spares most prepares a lookup in every shard.
+    if (pendingBytes > remainingBytes && countPreparedBytes(id) > remainingBytes) {
+      throw new IllegalArgumentException(
+          "the transfer's keys on this server, with %d bytes added for each row, exceed %d MiB; split the transfer"
+              .formatted(ENTRY_OVERHEAD_BYTES, MAX_PENDING_BYTES >> 20));
+    }
     if (pendingBytes + (long) ENTRY_OVERHEAD_BYTES * decisions.size() >= MAX_PENDING_BYTES) {
-      if (countPreparedBytes(id) >= MAX_PENDING_BYTES) {
-        throw new IllegalArgumentException(
-            "the transfer's keys on this server, with %d bytes added for each row, exceed %d MiB; split the transfer"
-                .formatted(ENTRY_OVERHEAD_BYTES, MAX_PENDING_BYTES >> 20));
-      }
       throw new StandinException(
           StandinException.Code.OVERLOADED,
           (prepares.size() + decisions.size()) + " transfers are unfinished; retry later");
     }
-    ByteBuffer value = prepare.encode();
     mutations.put(ReservedKey.PREPARE.wrapKey(id), value);
     uncommittedPrepares.put(key, value.duplicate());
     trackPrepare(streamIndex, id, value, lease);
@@ -384,13 +386,20 @@ final class TransactionTable {
     return byteCount;
   }
 
+  private static int countHeapBytes(Prepare prepare, int encodedBytes) {
+    int uncachedBytes =
+        encodedBytes <= MAX_CACHED_PREPARE_BYTES
+            ? 0
+            : prepare.rows().values().stream().mapToInt(ByteBuffer::remaining).sum();
+    return encodedBytes - uncachedBytes + ENTRY_OVERHEAD_BYTES * (1 + prepare.rows().size());
+  }
+
   private void trackPrepare(int streamIndex, UUID id, ByteBuffer value, DriverLease lease)
       throws IOException {
     Prepare prepare = Prepare.decode(value);
-    int byteCount = value.remaining() + ENTRY_OVERHEAD_BYTES * (1 + prepare.rows().size());
+    int byteCount = countHeapBytes(prepare, value.remaining());
     boolean hasValues = value.remaining() <= MAX_CACHED_PREPARE_BYTES;
     if (!hasValues) {
-      byteCount -= prepare.rows().values().stream().mapToInt(ByteBuffer::remaining).sum();
       prepare.rows().replaceAll((_, _) -> NO_VALUE);
     }
     ShardPrepares shard = getShard(streamIndex);
