@@ -5,11 +5,14 @@ import io.crosscut.standinclient.wire.Limits;
 import io.crosscut.standinclient.wire.Operation;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
  * The partitioned object store. Methods without a partition use {@link #getPartition} of the key.
@@ -92,7 +95,7 @@ public final class ObjectStoreClient {
     String stream = getStream(partition);
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
     CompletableFuture<Optional<byte[]>> content =
-        findObject(stream, key).thenCompose(found -> readContent(stream, found, cancellation));
+        findObject(stream, key).thenCompose(found -> readContent(stream, key, found, cancellation));
     CompletableFuture<?> unused =
         content.whenComplete((value, failure) -> cancellation.cancel(false));
     return content;
@@ -100,7 +103,7 @@ public final class ObjectStoreClient {
 
   /** Downloads a blob until {@code cancellation} is done. */
   private CompletableFuture<Optional<byte[]>> readContent(
-      String stream, Optional<StoredObject> found, CompletableFuture<?> cancellation) {
+      String stream, String key, Optional<StoredObject> found, CompletableFuture<?> cancellation) {
     if (found.isEmpty() || found.get().blobId() == null) {
       return CompletableFuture.completedFuture(found.map(StoredObject::contentOrSha256));
     }
@@ -113,7 +116,7 @@ public final class ObjectStoreClient {
         startTransfer(
             result -> {
               ByteArrayOutputStream content = new ByteArrayOutputStream((int) found.get().size());
-              new BlobTransfer(transport, stream, result).downloadObject(found.get(), content);
+              downloadObject(stream, key, found.get(), content, result);
               return Optional.of(content.toByteArray());
             });
     CompletableFuture<?> unused =
@@ -136,16 +139,49 @@ public final class ObjectStoreClient {
     new FrameWriter().writeKey(key); // Refuses an invalid key on the caller's thread.
     return startTransfer(
         result -> {
-          CompletableFuture<Optional<StoredObject>> lookup = findObject(stream, key);
-          CompletableFuture<?> unused =
-              result.whenComplete((value, failure) -> lookup.cancel(false));
-          Optional<StoredObject> found = lookup.join();
+          Optional<StoredObject> found = awaitLookup(stream, key, result);
           if (found.isEmpty()) {
             return OptionalLong.empty();
           }
-          new BlobTransfer(transport, stream, result).downloadObject(found.get(), output);
+          downloadObject(stream, key, found.get(), output, result);
           return OptionalLong.of(found.get().size());
         });
+  }
+
+  /** Waits for the object of {@code key}, until {@code result} is done. */
+  private Optional<StoredObject> awaitLookup(
+      String stream, String key, CompletableFuture<?> result) {
+    CompletableFuture<Optional<StoredObject>> lookup = findObject(stream, key);
+    CompletableFuture<?> unused = result.whenComplete((value, failure) -> lookup.cancel(false));
+    return lookup.join();
+  }
+
+  /** A blob is deleted only after its key has changed, so any other absent range is damage. */
+  private void downloadObject(
+      String stream,
+      String key,
+      StoredObject object,
+      OutputStream output,
+      CompletableFuture<?> result)
+      throws IOException {
+    try {
+      new BlobTransfer(transport, stream, result).downloadObject(object, output);
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof StandinException failure
+          && failure.getCode() == StandinException.Code.DOWNLOAD_LOST
+          && awaitLookup(stream, key, result)
+              .filter(current -> Objects.equals(current.blobId(), object.blobId()))
+              .isPresent()) {
+        throw new StandinException(
+            StandinException.Code.STORAGE_FAILURE,
+            "the file of blob "
+                + object.blobId()
+                + " of "
+                + stream
+                + " is truncated or missing; write the object again");
+      }
+      throw e;
+    }
   }
 
   public CompletableFuture<WriteResult> delete(String key) {

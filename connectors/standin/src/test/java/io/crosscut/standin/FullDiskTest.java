@@ -106,7 +106,7 @@ class FullDiskTest {
     CommitLog.discardLog(cluster.disk, dataDirectory, positions.getLast());
 
     StandinClient client = cluster.startServers(NAME).createClient();
-    TestCluster.assertFailsWith(client.getObjectStore().get("report"), Code.DOWNLOAD_LOST);
+    TestCluster.assertFailsWith(client.getObjectStore().get("report"), Code.STORAGE_FAILURE);
     client.getObjectStore().put("report", new byte[1]).join();
     assertThat(client.getObjectStore().get("report").join().orElseThrow()).hasSize(1);
   }

@@ -8,6 +8,7 @@ import io.crosscut.platform.codec.Hashes;
 import io.crosscut.standin.store.BlobFiles;
 import io.crosscut.standinclient.ObjectInfo;
 import io.crosscut.standinclient.ObjectStoreClient;
+import io.crosscut.standinclient.StandinException.Code;
 import io.crosscut.standinclient.WriteResult;
 import io.crosscut.standinclient.wire.Limits;
 import java.io.ByteArrayInputStream;
@@ -17,12 +18,16 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +80,29 @@ final class ObjectStoreTest {
     assertThat(objects.get(0, "empty").join()).contains(new byte[0]);
     objects.delete(1, "../2").join();
     assertThat(objects.download(1, "../2", OutputStream.nullOutputStream()).join()).isEmpty();
+  }
+
+  @Test
+  void absentRangeIsDamageUnlessTheObjectWasReplaced() throws Exception {
+    byte[] content = new byte[5 << 20];
+    objects.put("k", content).join();
+    Path blobFile;
+    try (Stream<Path> files = Files.list(cluster.getDirectory("objects").resolve("blobs"))) {
+      blobFile = files.findFirst().orElseThrow();
+    }
+    try (FileChannel file = FileChannel.open(blobFile, StandardOpenOption.WRITE)) {
+      file.truncate(content.length / 2);
+    }
+    TestCluster.assertFailsWith(objects.get("k"), Code.STORAGE_FAILURE);
+
+    OutputStream replacingOutput =
+        new ByteArrayOutputStream() {
+          @Override
+          public void write(byte[] chunk) {
+            objects.put("k", new byte[1]).join();
+          }
+        };
+    TestCluster.assertFailsWith(objects.download("k", replacingOutput), Code.DOWNLOAD_LOST);
   }
 
   @Test
