@@ -146,6 +146,40 @@ describe("dashboard", () => {
     });
   }
 
+  test("shows a failed service and spare in the panels", async () => {
+    data.status.state = "degraded";
+    data.status.failed_processes = [
+      { kind: "service", name: "database-0" },
+      { kind: "spare", name: "agent-0" },
+    ];
+    await openDashboard("degraded");
+
+    assert.deepEqual(await page.locator("#nodes .critical").allTextContents(), [
+      "database-0 down",
+      "agent-0 down",
+    ]);
+    await assertText("#lag-map .source.critical", /database-0down/);
+  });
+
+  test("lists every hold as text", async () => {
+    data.status.restorable.held_epochs = [1100, 1200, 1300, 1400, 1500];
+    await openDashboard("healthy");
+    await assertText("#restorable", /Held: 1100, 1200, 1300, 1400, 1500\./);
+  });
+
+  test("does not add the standby's wait to the age again", async () => {
+    Object.assign(data.status, { state: "stale", age_ms: 7_200_000 });
+    data.wait_ms = 3_600_000;
+    await openDashboard("stale");
+    await holdNextResponse();
+    await page.evaluate(() => {
+      const readWallClock = Date.now;
+      Date.now = () => readWallClock() + 3 * 3_600_000;
+    });
+    await page.locator("#summary", { hasText: /Last update 3.1 h ago/ }).waitFor();
+    await assertText("#summary", /at most 4.1 h old now/);
+  });
+
   test("shows names as text", async () => {
     const name = '"><img src=x><u>name</u>';
     data.node = data.status.nodes[0].name = data.notices[0].text = name;

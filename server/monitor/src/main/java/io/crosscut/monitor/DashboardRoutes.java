@@ -22,7 +22,8 @@ final class DashboardRoutes {
       UUID clusterId,
       ClusterStatus status,
       List<Notice> notices,
-      AgeHistory ageHistory) {}
+      AgeHistory ageHistory,
+      long waitMs) {}
 
   private static final List<String> SCRIPTS =
       List.of("dashboard.js", "chart.js", "dom.js", "panels.js", "units.js");
@@ -48,7 +49,12 @@ final class DashboardRoutes {
           ClusterStatus status = PublicStatus.removeSourceDetails(reading.status());
           DashboardData data =
               new DashboardData(
-                  nodeName, clusterId, status, Notice.listNotices(status), reading.ageHistory());
+                  nodeName,
+                  clusterId,
+                  status,
+                  Notice.listNotices(status),
+                  reading.ageHistory(),
+                  reading.waitMs());
           return new Response(HTTP_OK, "application/json", Json.MAPPER.writeValueAsString(data));
         });
     routes.put(

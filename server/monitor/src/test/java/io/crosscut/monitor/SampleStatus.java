@@ -24,7 +24,7 @@ final class SampleStatus {
     JsonNode document = readDocument();
     document.withObjectProperty("status").setAll(Json.MAPPER.<ObjectNode>valueToTree(changes));
     DashboardData data = Json.MAPPER.treeToValue(document, DashboardData.class);
-    return new StatusReading(data.status(), data.ageHistory());
+    return new StatusReading(data.status(), data.ageHistory(), data.waitMs());
   }
 
   static StatusReading createStaleReading() throws IOException {

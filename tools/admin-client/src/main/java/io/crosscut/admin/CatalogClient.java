@@ -322,6 +322,14 @@ public final class CatalogClient implements CutCatalog {
   }
 
   public ClusterStatus getStatus() throws IOException {
+    return statusReader.readStatus().status();
+  }
+
+  /** A status whose ages already include the first {@code waitNanos} of the call that read it. */
+  public record TimedStatus(ClusterStatus status, long waitNanos) {}
+
+  /** Acts like {@link #getStatus}, for a caller that keeps counting the ages. */
+  public TimedStatus getTimedStatus() throws IOException {
     return statusReader.readStatus();
   }
 

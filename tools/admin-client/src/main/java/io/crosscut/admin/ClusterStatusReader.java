@@ -3,6 +3,7 @@ package io.crosscut.admin;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.crosscut.admin.CatalogClient.TimedStatus;
 import io.crosscut.admin.ClusterStatus.ItemAge;
 import io.crosscut.admin.WatermarkReader.Reading;
 import io.crosscut.platform.Clock;
@@ -86,7 +87,8 @@ final class ClusterStatusReader {
     config = edited;
   }
 
-  ClusterStatus readStatus() throws IOException {
+  TimedStatus readStatus() throws IOException {
+    long startNanos = clock.getMonotonicNanos();
     long refreshedAtNanos = refreshReports();
     Reading reading = Futures.awaitResult(watermarkReader.awaitWatermark(0, SLOW_NODE_TIMEOUT));
     Topology stored = topologyReader.readTopology(reading);
@@ -96,13 +98,15 @@ final class ClusterStatusReader {
         role == Role.STANDBY
             ? Math.max(config.getTimeline(), stored.timeline())
             : config.getTimeline();
-    return new StatusBuilder(
+    StatusBuilder builder =
+        new StatusBuilder(
             config,
             timeline,
             stored.sources().isEmpty() ? Topology.fromConfig(config) : stored,
             reading,
-            collectReports(refreshedAtNanos))
-        .buildStatus(clock.getMonotonicNanos(), itemAges);
+            collectReports(refreshedAtNanos));
+    long nowNanos = clock.getMonotonicNanos();
+    return new TimedStatus(builder.buildStatus(nowNanos, itemAges), nowNanos - startNanos);
   }
 
   /**

@@ -1,6 +1,7 @@
 import { renderAgeChart } from "./chart.js";
 import { getElement, setContent } from "./dom.js";
 import {
+  renderFailedProcesses,
   renderLagMap,
   renderLink,
   renderNodes,
@@ -91,6 +92,8 @@ function updateBanner() {
   }
   const { status } = latest.data;
   const elapsedMs = computeElapsedMs(latest.requestedAt);
+  // The reported age already includes the time for which the standby has waited for its peers.
+  const addedAgeMs = Math.max(0, elapsedMs - latest.data.wait_ms);
   const freshClass = FRESH_STATE_CLASSES[status.state];
   // Browsers throttle the timers of a hidden page, and show its last frame when it returns.
   const isReadable = failure === null && !document.hidden;
@@ -103,13 +106,13 @@ function updateBanner() {
     showBanner(
       "critical",
       status.state,
-      `${describeCut(status, elapsedMs)} now. Last update ${formatDuration(elapsedMs)} ago.`,
+      `${describeCut(status, addedAgeMs)} now. Last update ${formatDuration(elapsedMs)} ago.`,
     );
   } else {
     showBanner(
       "unknown",
       "no current data",
-      `${failure ?? "Waiting for an answer."} Last update ${formatDuration(elapsedMs)} ago. ${describeCut(status, elapsedMs)} now.`,
+      `${failure ?? "Waiting for an answer."} Last update ${formatDuration(elapsedMs)} ago. ${describeCut(status, addedAgeMs)} now.`,
     );
   }
 }
@@ -125,9 +128,16 @@ function updatePanels() {
   setContent("link", ...renderLink(status.link));
   setContent("restorable", ...renderRestorable(status.restorable));
   setContent("lag-heading", `Lag of ${streamCount.toLocaleString("en")} streams`);
-  setContent("lag-map", ...renderLagMap(status.sources, filterInput.value.trim()));
+  setContent(
+    "lag-map",
+    ...renderLagMap(status.sources, status.failed_processes, filterInput.value.trim()),
+  );
   getElement("lag-map").classList.toggle("compact", streamCount > MAX_SPACIOUS_STREAM_COUNT);
-  setContent("nodes", ...renderNodes(status.nodes));
+  setContent(
+    "nodes",
+    ...renderNodes(status.nodes),
+    ...renderFailedProcesses(status.failed_processes),
+  );
 }
 
 /** @returns {Promise<void>} */

@@ -1,5 +1,5 @@
 import { createElement } from "./dom.js";
-import { classifyLag, formatDuration, formatList, formatPercentage, formatRate } from "./units.js";
+import { classifyLag, formatDuration, formatPercentage, formatRate } from "./units.js";
 
 const WORKING_STATES = new Set(["up", "shipping", "leader", "follower"]);
 const FAILED_STATES = new Set(["unreachable", "full", "diverged"]);
@@ -82,11 +82,7 @@ export function renderRestorable({
       "span",
       {},
       `${label}: `,
-      createElement(
-        "b",
-        { class: items.length > 0 ? className : "", title: items.join(", ") },
-        formatList(items),
-      ),
+      createElement("b", { class: items.length > 0 ? className : "" }, items.join(", ") || "none"),
       ". ",
     );
   return [
@@ -100,7 +96,7 @@ export function renderRestorable({
     ),
     createElement(
       "p",
-      {},
+      { class: "epochs", tabindex: 0 },
       renderItems("critical", "Gaps", gaps.map((gap) => `${gap.first} to ${gap.last}`).reverse()),
       renderItems("info", "Held", heldEpochs),
     ),
@@ -110,10 +106,14 @@ export function renderRestorable({
 /**
  * Groups with a stale blocking source come first, so that it is visible without scrolling.
  * @param {SourceStatus[]} sources
+ * @param {FailedProcess[]} failedProcesses
  * @param {string} filter a part of the names of the streams or sources to show
  * @returns {Element[]}
  */
-export function renderLagMap(sources, filter) {
+export function renderLagMap(sources, failedProcesses, filter) {
+  const failedNames = new Set(
+    failedProcesses.filter(({ kind }) => kind === "service").map(({ name }) => name),
+  );
   const matchingSources = sources
     .map((source) =>
       source.name.includes(filter)
@@ -134,7 +134,11 @@ export function renderLagMap(sources, filter) {
         "div",
         { class: "group" },
         createElement("h3", {}, `Group ${group}`),
-        createElement("div", { class: "sources" }, ...members.map(renderSource)),
+        createElement(
+          "div",
+          { class: "sources" },
+          ...members.map((source) => renderSource(source, failedNames.has(source.name))),
+        ),
       ),
     );
 }
@@ -164,6 +168,28 @@ export function renderNodes(nodes) {
 }
 
 /**
+ * Status has no node for a service or a stand-in's spare, and lists them only when they fail.
+ * @param {FailedProcess[]} processes
+ * @returns {Element[]}
+ */
+export function renderFailedProcesses(processes) {
+  return [...Map.groupBy(processes, ({ kind }) => kind)].map(([kind, members]) =>
+    createElement(
+      "div",
+      {},
+      createElement("h3", {}, `failed ${kind}s`),
+      createElement(
+        "ul",
+        {},
+        ...members.map(({ name }) =>
+          createElement("li", { class: "critical" }, `${name} `, createElement("b", {}, "down")),
+        ),
+      ),
+    ),
+  );
+}
+
+/**
  * @param {SourceStatus} source
  * @returns {boolean}
  */
@@ -173,20 +199,22 @@ function isStaleAndBlocking(source) {
 
 /**
  * @param {SourceStatus} source
+ * @param {boolean} isDown whether its service has failed, in which case it can have no lag
  * @returns {Element}
  */
-function renderSource(source) {
+function renderSource(source, isDown) {
+  const severity = isDown ? "critical" : classifyLag(source.lag_ms);
   const traffic = `${formatRate(source.sent_bytes_per_s)}, backlog ${formatDuration(source.backlog_ms)}`;
   return createElement(
     "div",
     {
-      class: `source ${classifyLag(source.lag_ms)}${isStaleAndBlocking(source) ? " blocking" : ""}`,
+      class: `source ${severity}${isStaleAndBlocking(source) ? " blocking" : ""}`,
     },
     createElement(
       "p",
       { class: "source-heading" },
       createElement("span", { title: source.name }, source.name),
-      createElement("b", { title: traffic }, formatDuration(source.lag_ms)),
+      createElement("b", { title: traffic }, isDown ? "down" : formatDuration(source.lag_ms)),
     ),
     createElement(
       "div",

@@ -5,6 +5,7 @@ interface DashboardData {
   status: ClusterStatus;
   notices: Notice[];
   age_history: { peak_ages_ms: number[] };
+  wait_ms: number;
 }
 
 interface ClusterStatus {
@@ -16,6 +17,12 @@ interface ClusterStatus {
   sources: SourceStatus[];
   link: LinkUse;
   restorable: RestorableRange;
+  failed_processes: FailedProcess[];
+}
+
+interface FailedProcess {
+  kind: string;
+  name: string;
 }
 
 interface Notice {

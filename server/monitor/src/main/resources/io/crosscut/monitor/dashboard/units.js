@@ -1,6 +1,5 @@
 export const STALE_AGE_MS = 1000;
 const ELEVATED_LAG_MS = 500;
-const MAX_LISTED_ITEMS = 3;
 const MINUTE_MS = 60_000;
 const HOUR_MS = 60 * MINUTE_MS;
 
@@ -37,16 +36,6 @@ export function formatRate(bytesPerSecond) {
  */
 export function formatPercentage(part, whole) {
   return `${Math.min(100, Math.round((100 * part) / Math.max(1, whole)))}%`;
-}
-
-/**
- * @param {(string | number)[]} items
- * @returns {string}
- */
-export function formatList(items) {
-  const omittedCount = items.length - MAX_LISTED_ITEMS;
-  const listed = items.slice(0, MAX_LISTED_ITEMS).join(", ") || "none";
-  return omittedCount > 0 ? `${listed} and ${omittedCount} more` : listed;
 }
 
 /**
