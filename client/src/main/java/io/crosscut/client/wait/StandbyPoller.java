@@ -169,14 +169,11 @@ final class StandbyPoller {
   }
 
   private void sendBatch(Map<String, Poll> batch, boolean isOverflow) {
-    HttpRequest request =
-        HttpRequest.newBuilder(uri)
-            .timeout(REQUEST_TIMEOUT)
-            .POST(HttpRequest.BodyPublishers.ofString(String.join("\n", batch.keySet())))
-            .build();
+    // Each step is a stage, so that a failure of any, even for lack of heap, finishes the request.
     CompletableFuture<?> unused =
-        requestSender
-            .apply(request)
+        CompletableFuture.completedFuture(batch)
+            .thenApply(this::createRequest)
+            .thenCompose(requestSender)
             .thenApply(response -> decodeResponse(response, batch.size()))
             .whenComplete(
                 (results, failure) -> {
@@ -190,6 +187,13 @@ final class StandbyPoller {
                     }
                   }
                 });
+  }
+
+  private HttpRequest createRequest(Map<String, Poll> batch) {
+    return HttpRequest.newBuilder(uri)
+        .timeout(REQUEST_TIMEOUT)
+        .POST(HttpRequest.BodyPublishers.ofString(String.join("\n", batch.keySet())))
+        .build();
   }
 
   private synchronized void finishRequest(boolean isOverflow) {

@@ -50,6 +50,26 @@ final class StandbyPollerTest {
   }
 
   @Test
+  void requestThatCannotStartFailsItsPollsAndFreesItsSlot() {
+    StandbyPoller failingPoller =
+        new StandbyPoller(
+            URI.create("https://standby.invalid:1"),
+            request -> {
+              throw new OutOfMemoryError("injected by the test");
+            });
+
+    // More batches than there are slots for ordinary and overflow requests.
+    for (int epoch = 0; epoch < 100; epoch++) {
+      assertThat(
+              failingPoller.pollToken(
+                  new StandbyPoller.BatchKey(1, epoch), "token", new CompletableFuture<>()))
+          .failsWithin(20, SECONDS)
+          .withThrowableThat()
+          .withCauseInstanceOf(OutOfMemoryError.class);
+    }
+  }
+
+  @Test
   void laterWaitsOfLowerEpochsDoNotOvertakeAToken() throws InterruptedException {
     useAllRequests();
     CausalToken token = new CausalToken(new UUID(1, 1), 1, new HybridTimestamp(100_000, 0, 0));

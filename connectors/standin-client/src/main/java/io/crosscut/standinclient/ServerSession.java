@@ -264,9 +264,15 @@ final class ServerSession implements Closeable {
   private void finishOpening(String stream, long startedAtNanos, @Nullable Throwable failure) {
     if (failure == null) {
       streams.recordOpen(stream);
+      List<PendingRequest<?>> refused = new ArrayList<>();
       synchronized (this) {
-        removeDeferredRequests(stream).forEach(this::enqueueRequest);
+        for (PendingRequest<?> request : removeDeferredRequests(stream)) {
+          if (!enqueueUnlessClosed(request)) {
+            refused.add(request);
+          }
+        }
       }
+      refused.forEach(request -> request.result().completeExceptionally(createClosedError()));
     } else if (failure instanceof StandinException refusal
         && streams.isTemporaryRefusal(stream, refusal)
         && !hasTimedOut(startedAtNanos)) {
@@ -292,10 +298,16 @@ final class ServerSession implements Closeable {
         > 0;
   }
 
-  private synchronized void enqueueRequest(PendingRequest<?> request) {
-    if (isClosed) {
+  /** Fails the request without the lock, because that runs the application's callbacks. */
+  private void enqueueRequest(PendingRequest<?> request) {
+    if (!enqueueUnlessClosed(request)) {
       request.result().completeExceptionally(createClosedError());
-      return;
+    }
+  }
+
+  private synchronized boolean enqueueUnlessClosed(PendingRequest<?> request) {
+    if (isClosed) {
+      return false;
     }
     if (sentRequests.countRequests() == 0) {
       restartTimeout();
@@ -311,6 +323,7 @@ final class ServerSession implements Closeable {
       // Last, so that the next request repeats a start that has failed.
       isThreadRunning = true;
     }
+    return true;
   }
 
   private void sendRequestFrame(FrameChannel channel, PendingRequest<?> request) {
