@@ -18,4 +18,4 @@
 
 **Rerun on 794c9a23.** The case passes in a copy that creates the [takeover file](kb17-clone-becomes-writer.md) and restores with `--accept-flagged`, with today's client library and with that of dffd5f36.
 
-`UnreportedBreakScenarioTest.copyAtTheSameLocationFlagsTheCutsAfterItsFirstWrite` is the expected failure of what remains.
+`UnreportedBreakScenarioTest.copyAtTheSameLocationFlagsTheCutsAfterItsFirstWrite` passes since [flags come from content](flags-from-content.md). What remains for untracked writes has no test.

@@ -12,5 +12,5 @@
 
 **Cost and limit.** With several groups, a catalog node recovers up to 1 s later, or 2 s while a group is down. The claims of a group that reaches no catalog node flag no cut.
 
-**Open.** `UnreportedBreakScenarioTest.cutStaysFlaggedWhileTheGroupWithTheClaimReachesNoCatalogNode` is an expected failure. No fix was built. Every reader would have to ask each group
+**Open for untracked writes,** without a test. `UnreportedBreakScenarioTest.cutStaysFlaggedWhileTheGroupWithTheClaimReachesNoCatalogNode` passes since [flags come from content](flags-from-content.md). Every reader would have to ask each group
 that the catalog has no report of, and refuse if it does not answer, so the outage of one group would end the waits of all others.

@@ -12,4 +12,4 @@ hold, the generation's newest cut is held.
 **Test.** `ClosedCutHoldScenarioTest.replacementFromAnExpiredImageHoldsTheConfirmedWrites`, and `SubstituteHoldTest`.
 
 **Cost and limits.** A clone of the memory keeps its run. If it wrote at compacted positions before its agent started, only its clients' proofs flag the earlier cuts. An image from before the source's last 256 runs
-still flags every cut, and so does one that has taken writes, which nothing dates (`expiredImageWithOwnWritesLeavesAnUnflaggedCut`, an expected failure).
+still flags every cut, and so does one that has taken writes, which nothing dates. Since [flags come from content](flags-from-content.md), that holds only for untracked writes, which have no test: `expiredImageWithOwnWritesLeavesAnUnflaggedCut` passes.
