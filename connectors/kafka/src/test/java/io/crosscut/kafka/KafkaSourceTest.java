@@ -221,7 +221,15 @@ class KafkaSourceTest {
             consumer.poll(Duration.ofMillis(20)).forEach(records::add);
             return !records.isEmpty();
           });
+      // The two observation times can be in different seconds.
       assertThat(reader.getToken().dependencies()).isEqualTo(context.getToken().dependencies());
+      assertThat(reader.getToken().isComplete()).isEqualTo(context.getToken().isComplete());
+      assertThat(reader.getToken().carriedDependencies())
+          .filteredOn(dependency -> !ObservationTimes.isTime(dependency))
+          .containsExactlyElementsOf(
+              context.getToken().carriedDependencies().stream()
+                  .filter(dependency -> !ObservationTimes.isTime(dependency))
+                  .toList());
       assertThat(reader.getToken())
           .isEqualTo(consumer.createContext(records.getFirst()).getToken());
       consumer.commitSync();

@@ -1,5 +1,8 @@
 package io.crosscut.kafka.broker;
 
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.kafka.KafkaConfig;
@@ -76,7 +79,12 @@ public final class ClusterClient implements Closeable {
   /** Also covers the first TLS and SASL handshakes of a process. */
   private static final Duration BOOTSTRAP_TIMEOUT = Duration.ofSeconds(10);
 
+  /** For this long, a broker without a known partition is not asked again after a failure. */
+  private static final Duration FAILED_BROKER_PAUSE = Duration.ofMinutes(1);
+
   private final BrokerConnections connections;
+  private final ControllerContacts contacts = new ControllerContacts(this::readMetadataOffsets);
+  private final Map<Node, Long> failedAtNanosByBroker = new HashMap<>();
 
   /** For each partition, the leader epoch in which a broker has answered with its end. */
   private final Map<PartitionId, Integer> answeredEpochs = new HashMap<>();
@@ -117,10 +125,24 @@ public final class ClusterClient implements Closeable {
   /**
    * Reads the leaders of {@code topics}, and proves that each still led when this call began. A
    * deposed leader can answer every request, but its successor was one of its in-sync replicas, and
-   * a broker reports a leader epoch before it acts in it. So all of those must answer. After a
+   * a broker reports a leader epoch before it acts in it. So all of those must answer. If they are
+   * no majority of the replicas, the leader must also be in contact with its controller. After a
    * failure, this first asks any bootstrap server.
    */
   public ClusterLayout refreshLayout(Collection<String> topics) throws IOException {
+    return refreshLayout(topics, /* asksAllBrokers= */ false);
+  }
+
+  /**
+   * Acts like {@link #refreshLayout}, but also asks the brokers without a known partition. Only the
+   * replicas of a new partition are certain to know it when it acknowledges a record.
+   */
+  public ClusterLayout discoverPartitions(Collection<String> topics) throws IOException {
+    return refreshLayout(topics, /* asksAllBrokers= */ true);
+  }
+
+  private ClusterLayout refreshLayout(Collection<String> topics, boolean asksAllBrokers)
+      throws IOException {
     MetadataRequest.Builder request = createMetadataRequest(topics);
     ClusterLayout known = layout;
     layout = null;
@@ -129,7 +151,16 @@ public final class ClusterClient implements Closeable {
           ClusterLayout.mergeResponses(
               Map.of(Node.noNode(), connections.readMetadata(request, BOOTSTRAP_TIMEOUT)));
     }
-    return finishRefresh(request, known, startRefresh(request, known));
+    Set<Node> brokers = known.listInSyncBrokers();
+    if (asksAllBrokers) {
+      failedAtNanosByBroker
+          .values()
+          .removeIf(nanos -> System.nanoTime() - nanos > FAILED_BROKER_PAUSE.toNanos());
+      known.brokersById().values().stream()
+          .filter(broker -> !failedAtNanosByBroker.containsKey(broker))
+          .forEach(brokers::add);
+    }
+    return finishRefresh(request, known, startRefresh(request, known, brokers));
   }
 
   /**
@@ -145,7 +176,7 @@ public final class ClusterClient implements Closeable {
       return read.readFromLeaders();
     }
     MetadataRequest.Builder request = createMetadataRequest(topics);
-    PendingMetadata pending = startRefresh(request, known);
+    PendingMetadata pending = startRefresh(request, known, known.listInSyncBrokers());
     T result;
     try {
       result = read.readFromLeaders();
@@ -172,9 +203,9 @@ public final class ClusterClient implements Closeable {
     return new MetadataRequest.Builder(List.copyOf(topics), /* allowAutoTopicCreation= */ false);
   }
 
-  private PendingMetadata startRefresh(MetadataRequest.Builder request, ClusterLayout known)
+  private PendingMetadata startRefresh(MetadataRequest.Builder request, ClusterLayout known, Set<Node> requiredBrokers)
       throws IOException {
-    Set<Node> brokers = known.listInSyncBrokers();
+    Set<Node> brokers = new HashSet<>(requiredBrokers);
     // An eligible leader replica (KIP-966) or an unclean election can give another successor.
     for (MetadataResponse response : connections.pollBootstrapServers(request)) {
       if (!known.equals(mergedLayout) || !mergedResponses.containsValue(response.data())) {
@@ -193,6 +224,7 @@ public final class ClusterClient implements Closeable {
     layout = null;
     Map<Node, String> failures = new HashMap<>();
     Map<Node, MetadataResponse> responses = pending.awaitResponses(failures);
+    Set<Node> contactedLeaders = new HashSet<>();
     while (true) {
       ClusterLayout known = responses.isEmpty() ? previous : mergeResponses(responses);
       Set<Node> unasked = known.listInSyncBrokers();
@@ -202,8 +234,16 @@ public final class ClusterClient implements Closeable {
         throw new IOException(String.join("; ", failures.values()));
       }
       if (unasked.isEmpty()) {
-        layout = known;
-        return known;
+        failures.keySet().forEach(broker -> failedAtNanosByBroker.put(broker, System.nanoTime()));
+        Set<Node> leaders = known.listMinorityLeaders();
+        if (contactedLeaders.containsAll(leaders) || contacts.requireRecentContact(leaders)) {
+          layout = known;
+          return known;
+        }
+        // A leader that has just reached its controller again can have learned of its successor.
+        contactedLeaders.addAll(leaders);
+        responses.keySet().removeAll(leaders);
+        unasked = leaders;
       }
       responses.putAll(
           connections
@@ -220,6 +260,23 @@ public final class ClusterClient implements Closeable {
       mergedResponses = contents;
     }
     return mergedLayout;
+  }
+
+  /**
+   * Returns how far each broker has applied the controller's log. A broker reports that offset as
+   * the epoch of its features, which needs no privilege.
+   */
+  public Map<Node, Long> readMetadataOffsets(Collection<Node> brokers) throws IOException {
+    List<Call> calls = BrokerConnections.createCalls(brokers, new ApiVersionsRequest.Builder());
+    List<ApiVersionsResponse> responses =
+        connections.sendToAll(calls, ApiVersionsResponse.class, REQUEST_TIMEOUT);
+    Map<Node, Long> offsets = new HashMap<>();
+    for (int index = 0; index < calls.size(); index++) {
+      Node broker = calls.get(index).broker();
+      requireSuccess(responses.get(index).data().errorCode(), "read the features of", broker);
+      offsets.put(broker, responses.get(index).data().finalizedFeaturesEpoch());
+    }
+    return offsets;
   }
 
   public Map<PartitionId, Long> readOffsets(Collection<PartitionId> partitions, OffsetKind kind)

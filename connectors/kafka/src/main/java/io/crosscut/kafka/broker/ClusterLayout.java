@@ -132,6 +132,23 @@ public record ClusterLayout(
         .collect(Collectors.toCollection(HashSet::new));
   }
 
+  /**
+   * Returns the leaders whose in-sync replicas are no majority of one of their partitions. The
+   * others can have an eligible leader replica (KIP-966), or one that has rejoined meanwhile.
+   */
+  Set<Node> listMinorityLeaders() {
+    Set<Node> brokers = new HashSet<>();
+    for (Topic topic : topics.values()) {
+      for (Leader leader : topic.leaders.values()) {
+        if (2 * leader.inSyncIds.size() <= leader.replicaCount
+            && brokersById.get(leader.brokerId) instanceof Node broker) {
+          brokers.add(broker);
+        }
+      }
+    }
+    return brokers;
+  }
+
   /** Returns whether it has a topic, a partition or a leader epoch that {@code other} lacks. */
   boolean hasChangeAfter(ClusterLayout other) {
     for (Map.Entry<String, Topic> topic : topics.entrySet()) {

@@ -68,6 +68,11 @@ final class KafkaSession implements Closeable {
     return client.refreshLayout(listTopics());
   }
 
+  /** See {@link ClusterClient#discoverPartitions}. */
+  ClusterLayout discoverPartitions() throws IOException {
+    return client.discoverPartitions(listTopics());
+  }
+
   /** See {@link ClusterClient#readFromConfirmedLeaders}. */
   <T> T readFromConfirmedLeaders(ClusterClient.LeaderRead<T> read) throws IOException {
     return client.readFromConfirmedLeaders(listTopics(), read);

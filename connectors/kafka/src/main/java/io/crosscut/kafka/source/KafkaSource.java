@@ -252,7 +252,7 @@ public final class KafkaSource
 
   @Override
   public Set<Long> refreshStreamIds() throws IOException {
-    var _ = getSession().refreshLayout();
+    var _ = getSession().discoverPartitions();
     return listStreamIds();
   }
 

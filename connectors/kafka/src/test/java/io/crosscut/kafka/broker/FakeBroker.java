@@ -1,5 +1,7 @@
 package io.crosscut.kafka.broker;
 
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
 import io.crosscut.kafka.KafkaConfig;
 import io.crosscut.kafka.cut.PartitionId;
 import io.crosscut.platform.Address;
@@ -57,6 +59,15 @@ final class FakeBroker implements Closeable {
 
   /** Closes each connection at its next request. */
   volatile boolean isDown;
+
+  /** How far it has applied its controller's log. */
+  volatile LongSupplier metadataOffset = new AtomicLong()::incrementAndGet;
+
+  /** It lists these as unfenced, beside the in-sync replicas. */
+  volatile List<FakeBroker> otherBrokers = List.of();
+
+  /** Whether it reports a second partition, which it leads alone. */
+  volatile boolean hasNewPartition;
 
   private final int brokerId;
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -153,6 +164,7 @@ final class FakeBroker implements Closeable {
         .request) {
       case ApiVersionsRequest _ ->
           new ApiVersionsResponseData()
+              .setFinalizedFeaturesEpoch(metadataOffset.getAsLong())
               .setApiKeys(
                   ApiVersionsResponse.filterApis(ApiMessageType.ListenerType.BROKER, false, false));
       case MetadataRequest _ -> describeView();
@@ -173,7 +185,7 @@ final class FakeBroker implements Closeable {
   private MetadataResponseData describeView() {
     View current = view;
     MetadataResponseData metadata = new MetadataResponseData().setClusterId("cluster");
-    for (FakeBroker broker : current.inSync) {
+    for (FakeBroker broker : Stream.concat(current.inSync.stream(), otherBrokers.stream()).toList()) {
       metadata
           .brokers()
           .add(
@@ -196,6 +208,18 @@ final class FakeBroker implements Closeable {
                             .setReplicaNodes(List.of(0, 1, 2))
                             .setIsrNodes(
                                 current.inSync.stream().map(broker -> broker.brokerId).toList()))));
+    if (hasNewPartition) {
+      MetadataResponseData.MetadataResponseTopic topic = metadata.topics().find(PARTITION.topic());
+      topic.setPartitions(
+          List.of(
+              topic.partitions().getFirst(),
+              new MetadataResponseData.MetadataResponsePartition()
+                  .setPartitionIndex(1)
+                  .setLeaderId(brokerId)
+                  .setLeaderEpoch(0)
+                  .setReplicaNodes(List.of(brokerId))
+                  .setIsrNodes(List.of(brokerId))));
+    }
     if (hasOffsetsLog) {
       metadata
           .topics()

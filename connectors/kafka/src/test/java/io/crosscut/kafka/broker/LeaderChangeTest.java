@@ -1,5 +1,6 @@
 package io.crosscut.kafka.broker;
 
+import io.crosscut.kafka.source.KafkaSource;
 import static io.crosscut.kafka.KafkaClients.callBrokers;
 import static io.crosscut.kafka.KafkaClients.waitUntil;
 import static io.crosscut.kafka.broker.FakeBroker.PARTITION;
@@ -87,6 +88,68 @@ class LeaderChangeTest {
     second.setView(1, second);
 
     waitUntil("the successor's end is read", () -> readEndOffset() == 200);
+  }
+
+  @Test
+  void soleInSyncReplicaIsReadOnlyWhileItReceivesMetadata() throws IOException {
+    first.setView(0, first);
+    first.metadataOffset = () -> 7;
+    // No broker that the client knows reports this.
+    second.setView(1, second, third);
+    client.close();
+    client = FakeBroker.createClient(first);
+
+    assertThatThrownBy(() -> client.refreshLayout(List.of(PARTITION.topic())))
+        .isInstanceOf(IOException.class);
+
+    first.metadataOffset = new AtomicLong(7)::incrementAndGet;
+    assertThat(readEndOffset()).isEqualTo(100);
+  }
+
+  @Test
+  void leaderThatReachesItsControllerAgainIsAskedAgain() throws IOException {
+    first.setView(0, first);
+    second.setView(1, second, third);
+    AtomicLong metadataOffset = new AtomicLong();
+    first.metadataOffset =
+        () -> {
+          first.setView(1, second, third);
+          return metadataOffset.incrementAndGet();
+        };
+
+    assertThat(callBrokers(() -> client.refreshLayout(List.of(PARTITION.topic()))))
+        .extracting(layout -> layout.topics().get(PARTITION.topic()).leaders().get(0).brokerId())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void majorityOfTheReplicasNeedsNoController() throws IOException {
+    first.metadataOffset = () -> 7;
+    first.setView(0, first, second);
+
+    assertThat(readEndOffset()).isEqualTo(100);
+  }
+
+  @Test
+  void partitionThatOnlyItsOwnLeaderKnowsIsListed() throws IOException {
+    first.setView(0, first, second);
+    first.otherBrokers = List.of(third);
+    third.hasNewPartition = true;
+    try (KafkaSource source = new KafkaSource(() -> FakeBroker.createConfig(first))) {
+      assertThat(callBrokers(source::listStreamIds)).hasSize(1);
+
+      assertThat(callBrokers(source::refreshStreamIds)).hasSize(2);
+    }
+  }
+
+  @Test
+  void failedBrokerWithoutAKnownPartitionFailsNoListing() throws IOException {
+    first.setView(0, first, second);
+    first.otherBrokers = List.of(third);
+    third.isDown = true;
+    try (KafkaSource source = new KafkaSource(() -> FakeBroker.createConfig(first))) {
+      assertThat(callBrokers(source::refreshStreamIds)).hasSize(1);
+    }
   }
 
   @Test
