@@ -1,5 +1,6 @@
 package io.crosscut.kafka;
 
+import io.crosscut.kafka.cut.TopicHistory;
 import static io.crosscut.kafka.KafkaClients.changeSetting;
 import static io.crosscut.kafka.KafkaClients.commitOffset;
 import static io.crosscut.kafka.KafkaClients.createProducer;
@@ -438,14 +439,104 @@ class KafkaSourceTest {
   }
 
   @Test
-  void recreatedTopicAndAnotherClusterHaveDiverged() throws Exception {
+  void deletedTopicNeedsASeedingAndItsPositionsAreNoLoss() throws Exception {
+    sendValues(producer, topic, "a", "b", "c");
+    backup.takeCut();
+    List<ExternalDependency> deleted = context.getToken().dependencies();
+    long deletedAtMs = System.currentTimeMillis();
+    KafkaClients.deleteTopic(cluster, topic);
+    assertThatThrownBy(backup::proposeMarker)
+        .isInstanceOf(SourceTrimmedException.class)
+        .hasMessageEndingWith("was deleted");
+    backup.seedSuccessor();
+    backup.takeCut();
+    assertThat(listValues(backup, topic)).isEmpty();
+
+    cluster.createTopic(topic, 1, Map.of());
+    try (Producer<String, String> plain = createProducer(cluster)) {
+      sendValues(plain, topic, "new history");
+    }
+    backup.replaceAgent();
+    backup.takeCut();
+
+    assertThat(listValues(backup, topic)).containsExactly("new history");
+    ExternalDependency created = new PositionDependency(streamId, 0, 1);
+    assertThat(backup.extendMarker(backup.getMarker(), List.of(created, deleted.getFirst())))
+        .isEqualTo(new MarkerExtension(backup.getMarker(), List.of(), deleted));
+    assertThat(
+            new CutCoverage(CutCodec.decodeMarker(backup.getMarker()))
+                .findPossibleLossMs(created)
+                .orElseThrow())
+        .as("time before which a wait cannot confirm that offset")
+        .isGreaterThanOrEqualTo(deletedAtMs);
+  }
+
+  @Test
+  void positionThatNoDeletedTopicExplainsIsMissing() throws Exception {
+    Marker proposed = backup.proposeMarker();
+    CutState state = CutCodec.decodeMarker(proposed);
+    long deletedAtMs = System.currentTimeMillis() - 3_600_000;
+    Marker marker =
+        encodeWithHistory(
+            state,
+            new TopicHistory(
+                1, new TreeMap<>(Map.of(topic, new TopicHistory.Deletion(deletedAtMs, 5)))));
+    ExternalDependency belowEnd = new PositionDependency(streamId, 0, 5);
+    ExternalDependency aboveEnd = new PositionDependency(streamId, 1, 6);
+    ExternalDependency oldTime =
+        ObservationTimes.createTime(
+            KafkaDependencies.computeTimeStreamId(state.clusterId(), topic), deletedAtMs);
+
+    assertThat(
+            backup.callSource(
+                () -> backup.getSource().extendMarker(marker, List.of(belowEnd, aboveEnd))))
+        .isEqualTo(new MarkerExtension(marker, List.of(aboveEnd), List.of(belowEnd)));
+    assertThat(
+            backup.callSource(
+                () -> backup.getSource().extendMarker(marker, List.of(aboveEnd, oldTime))))
+        .isEqualTo(new MarkerExtension(marker, List.of(), List.of(aboveEnd)));
+  }
+
+  @Test
+  void recreatedTopicHasDivergedOnlyIfTheClusterHasLostOtherData() throws Exception {
+    String otherTopic = createTopic(cluster, 1);
+    sendValues(producer, otherTopic, "kept");
+    backup.setConfig(TestBackup.createConfig(cluster, null, topic, otherTopic));
+    backup.seedSource();
+    CutState state = CutCodec.decodeMarker(backup.getMarker());
+    assertThat(state.history().metadataOffset()).isPositive();
     KafkaClients.deleteTopic(cluster, topic);
     cluster.createTopic(topic, 1, Map.of());
     sendValues(producer, topic, "new history");
     assertThatThrownBy(backup::proposeMarker)
-        .isInstanceOf(SourceDivergedException.class)
+        .isInstanceOf(SourceTrimmedException.class)
         .hasMessageContaining("deleted and created again");
 
+    Marker withLaterMetadata =
+        encodeWithHistory(state, new TopicHistory(Long.MAX_VALUE, new TreeMap<>()));
+    assertThatThrownBy(() -> verifyMarker(withLaterMetadata))
+        .isInstanceOf(SourceDivergedException.class)
+        .hasMessageContaining("controllers have old disks");
+    List<CutState.Partition> partitions = new ArrayList<>(state.partitions());
+    partitions.replaceAll(
+        each ->
+            each.id().topic().equals(otherTopic)
+                ? new CutState.Partition(
+                    each.id(), LogPrefix.createAt(2), 0, 0, new TreeMap<>(), each.leaders())
+                : each);
+    Marker withLostRecord =
+        CutCodec.encodeMarker(
+            1,
+            new CutState(
+                state.clusterId(), state.topics(), partitions, List.of(), state.history()),
+            8);
+    assertThatThrownBy(() -> verifyMarker(withLostRecord))
+        .isInstanceOf(SourceDivergedException.class)
+        .hasMessageContaining("has lost replicated records");
+  }
+
+  @Test
+  void anotherClusterHasDiverged() throws Exception {
     backup.setConfig(TestBackup.createConfig(SharedClusters.getDestination(), null, topic));
     assertThatThrownBy(backup::replaceAgent)
         .isInstanceOf(SourceDivergedException.class)
@@ -499,6 +590,22 @@ class KafkaSourceTest {
             }
           });
     }
+  }
+
+  private static Marker encodeWithHistory(CutState state, TopicHistory history) throws IOException {
+    return CutCodec.encodeMarker(
+        1,
+        new CutState(
+            state.clusterId(), state.topics(), state.partitions(), state.offsetsLogs(), history),
+        8);
+  }
+
+  private void verifyMarker(Marker marker) throws IOException {
+    backup.callSource(
+        () -> {
+          backup.getSource().verifyMarker(marker);
+          return null;
+        });
   }
 
   private ByteBuffer readDelta(Marker start, Marker end) throws IOException {

@@ -124,6 +124,10 @@ public final class TestBackup implements StagedSource, Closeable {
     readSnapshot(callSource(source::openSnapshot));
   }
 
+  public void seedSuccessor() throws IOException {
+    readSnapshot(callSource(() -> source.openSuccessorSnapshot(marker)));
+  }
+
   public void readSnapshot(SourceSnapshot opened) throws IOException {
     staging.deleteSource(config.name());
     try (SourceSnapshot snapshot = opened;

@@ -262,11 +262,26 @@ public final class ClusterClient implements Closeable {
     return mergedLayout;
   }
 
+  /** Returns the highest result of {@link #readMetadataOffsets} among the layout's brokers. */
+  public long readMetadataOffset() throws IOException {
+    Set<Node> brokers = getLayout().listInSyncBrokers();
+    if (brokers.isEmpty()) {
+      List<Call> calls =
+          BrokerConnections.createCalls(
+              getLayout().brokersById().values(), new ApiVersionsRequest.Builder());
+      return connections
+          .sendToAny(calls, ApiVersionsResponse.class, REQUEST_TIMEOUT)
+          .data()
+          .finalizedFeaturesEpoch();
+    }
+    return Collections.max(readMetadataOffsets(brokers).values());
+  }
+
   /**
    * Returns how far each broker has applied the controller's log. A broker reports that offset as
    * the epoch of its features, which needs no privilege.
    */
-  public Map<Node, Long> readMetadataOffsets(Collection<Node> brokers) throws IOException {
+  private Map<Node, Long> readMetadataOffsets(Collection<Node> brokers) throws IOException {
     List<Call> calls = BrokerConnections.createCalls(brokers, new ApiVersionsRequest.Builder());
     List<ApiVersionsResponse> responses =
         connections.sendToAll(calls, ApiVersionsResponse.class, REQUEST_TIMEOUT);

@@ -102,7 +102,7 @@ public final class CutCodec {
     byte version =
         itemCount > MAX_UNCOMPRESSED_ITEM_COUNT
             ? VERSION_COMPRESSED
-            : hasLeaders ? VERSION : VERSION_WITHOUT_LEADERS;
+            : hasLeaders || !state.history().equals(TopicHistory.UNKNOWN) ? VERSION : VERSION_WITHOUT_LEADERS;
     byte[] bytes = new Encoder(version).writeState(state);
     requireFittingSize(bytes.length);
     return bytes;
@@ -198,6 +198,10 @@ public final class CutCodec {
         writePrefix(output, log.prefix());
         output.writeVarLong(log.prefix().endOffset() - log.appliedOffset());
       }
+      // A reader of an earlier release ignores these bytes.
+      if (!state.history().equals(TopicHistory.UNKNOWN)) {
+        writeHistory(state.history());
+      }
       ByteWriter position = new ByteWriter().writeByte(version);
       if (version == VERSION_COMPRESSED) {
         requireFittingSize(output.getSize() + lags.getSize() + logOffsets.getSize());
@@ -206,6 +210,17 @@ public final class CutCodec {
         position.writeBytes(output.asByteBuffer());
       }
       return Arrays.copyOf(position.getArray(), position.getSize());
+    }
+
+    private void writeHistory(TopicHistory history) {
+      output.writeVarLong(history.metadataOffset()).writeVarLong(history.deletionsByTopic().size());
+      history
+          .deletionsByTopic()
+          .forEach(
+              (topic, deletion) -> {
+                var _ = writeText(topic);
+                output.writeVarLong(deletion.beforeMs()).writeVarLong(deletion.endOffset());
+              });
     }
 
     private void writeTopic(String name, Topic topic) {
@@ -309,7 +324,18 @@ public final class CutCodec {
         LogPrefix prefix = readPrefix();
         offsetsLogs.add(new OffsetsLog(prefix, prefix.endOffset() - input.readVarLong()));
       }
-      return new CutState(clusterId, topics, partitions, offsetsLogs);
+      TopicHistory history = input.hasRemaining() ? readHistory() : TopicHistory.UNKNOWN;
+      return new CutState(clusterId, topics, partitions, offsetsLogs, history);
+    }
+
+    private TopicHistory readHistory() throws CorruptDataException {
+      long metadataOffset = input.readVarLong();
+      SortedMap<String, TopicHistory.Deletion> deletions = new TreeMap<>();
+      for (int count = input.readVarInt(); count > 0; count--) {
+        deletions.put(
+            readText(), new TopicHistory.Deletion(input.readVarLong(), input.readVarLong()));
+      }
+      return new TopicHistory(metadataOffset, deletions);
     }
 
     private Topic readTopic() throws CorruptDataException {

@@ -1,5 +1,7 @@
 package io.crosscut.kafka.cut;
 
+import java.util.stream.LongStream;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.external.WaitSupport.MarkerContent;
@@ -20,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 /** Decides from a marker alone whether its cut has what a dependency names. */
 public final class CutCoverage implements MarkerContent {
   private final String clusterId;
+  private final Map<String, TopicHistory.Deletion> deletionsByTopic;
   private final Map<Long, Partition> partitionsByStreamId = new HashMap<>();
   private volatile @Nullable Map<Long, List<String>> groupsByHistory;
 
   public CutCoverage(CutState state) {
     clusterId = state.clusterId();
+    deletionsByTopic = state.history().deletionsByTopic();
     for (Partition partition : state.partitions()) {
       partitionsByStreamId.put(computeStreamId(state.clusterId(), partition.id()), partition);
     }
@@ -124,8 +128,24 @@ public final class CutCoverage implements MarkerContent {
     return coversDependency(dependency) ? Presence.PRESENT : Presence.DELAYED;
   }
 
+  /** A wait must not take a record of a deleted topic for the one that has its offset now. */
   @Override
   public OptionalLong findPossibleLossMs(ExternalDependency dependency) {
+    return LongStream.concat(
+            findElectionMs(dependency).stream(),
+            findDeletion(dependency).stream().mapToLong(TopicHistory.Deletion::beforeMs))
+        .max();
+  }
+
+  /** Returns the deletion of an earlier topic whose positions {@code dependency} can name. */
+  public Optional<TopicHistory.Deletion> findDeletion(ExternalDependency dependency) {
+    return Optional.ofNullable(partitionsByStreamId.get(dependency.streamId()))
+        .filter(_ -> !ObservationTimes.isTime(dependency))
+        .map(partition -> deletionsByTopic.get(partition.id().topic()));
+  }
+
+  /** Returns a Unix time after the last election that can have lost {@code dependency}. */
+  public OptionalLong findElectionMs(ExternalDependency dependency) {
     Partition partition = partitionsByStreamId.get(dependency.streamId());
     return partition == null
             || partition.leaders().unprovenBeforeMs() == 0

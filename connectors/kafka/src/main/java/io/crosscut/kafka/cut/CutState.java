@@ -1,5 +1,7 @@
 package io.crosscut.kafka.cut;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,16 @@ public record CutState(
     String clusterId,
     SortedMap<String, Topic> topics,
     List<Partition> partitions,
-    List<OffsetsLog> offsetsLogs) {
+    List<OffsetsLog> offsetsLogs,
+    TopicHistory history) {
+  public CutState(
+      String clusterId,
+      SortedMap<String, Topic> topics,
+      List<Partition> partitions,
+      List<OffsetsLog> offsetsLogs) {
+    this(clusterId, topics, partitions, offsetsLogs, TopicHistory.UNKNOWN);
+  }
+
   /** A topic, with those of its settings that differ from {@link TopicDefaults}. */
   public record Topic(UUID id, int replicationFactor, SortedMap<String, String> settings) {}
 
@@ -50,6 +61,32 @@ public record CutState(
 
   public static CutState createEmpty(String clusterId) {
     return new CutState(clusterId, new TreeMap<>(), List.of(), List.of());
+  }
+
+  /** Returns this state, which a snapshot has after {@code previous}, with all deletions so far. */
+  public CutState inheritDeletions(CutState previous, Set<String> configuredTopics, long nowMs) {
+    SortedMap<String, TopicHistory.Deletion> deletions =
+        new TreeMap<>(previous.history.deletionsByTopic());
+    for (Partition partition : previous.partitions) {
+      String name = partition.id.topic();
+      Topic current = topics.get(name);
+      if (current == null || !current.id.equals(requireNonNull(previous.topics.get(name)).id)) {
+        deletions.merge(
+            name,
+            new TopicHistory.Deletion(nowMs, partition.prefix.endOffset()),
+            (first, second) ->
+                new TopicHistory.Deletion(
+                    Math.max(first.beforeMs(), second.beforeMs()),
+                    Math.max(first.endOffset(), second.endOffset())));
+      }
+    }
+    deletions.keySet().retainAll(configuredTopics);
+    return new CutState(
+        clusterId,
+        topics,
+        partitions,
+        offsetsLogs,
+        new TopicHistory(history.metadataOffset(), deletions));
   }
 
   /** Returns the prefixes of the partitions, in stream order, and then of the offsets logs. */

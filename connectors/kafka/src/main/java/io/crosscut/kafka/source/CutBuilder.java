@@ -1,5 +1,6 @@
 package io.crosscut.kafka.source;
 
+import io.crosscut.kafka.cut.TopicHistory;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -478,6 +479,14 @@ final class CutBuilder {
     if (!advancesLogStarts) {
       topics.putAll(base.topics());
     }
-    return new CutState(base.clusterId(), topics, partitions, offsetsLogs);
+    TopicHistory history = base.history();
+    // The state of an idle cluster stays equal, so that its deltas are empty.
+    if (!ends.equals(base.indexPrefixes())) {
+      history =
+          new TopicHistory(
+              Math.max(history.metadataOffset(), session.getMetadataOffset()),
+              history.deletionsByTopic());
+    }
+    return new CutState(base.clusterId(), topics, partitions, offsetsLogs, history);
   }
 }

@@ -1,5 +1,8 @@
 package io.crosscut.kafka.source;
 
+import io.crosscut.kafka.cut.LogPrefix;
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.source.SourceDivergedException;
@@ -16,7 +19,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -37,6 +39,7 @@ final class KafkaSession implements Closeable {
   private final RecentStates states = new RecentStates();
   private Map<String, SortedMap<String, String>> settingsByTopic = Map.of();
   private long settingsReadAtNanos;
+  private long metadataOffset;
   private boolean areLogsVerified;
 
   KafkaSession(Supplier<KafkaConfig> config, long cacheBytes, @Nullable BatchSpool spool)
@@ -103,20 +106,71 @@ final class KafkaSession implements Closeable {
     areLogsVerified = true;
   }
 
+  /**
+   * A topic that is deleted or no longer configured needs a seeding. That accepts no loss, so the
+   * rest of the cluster must be unchanged.
+   */
   private void requireSameTopics(CutState state) throws IOException {
-    Set<String> configuredTopics = config.get().listBackedUpTopics();
-    for (String topic : state.topics().keySet()) {
-      if (!configuredTopics.contains(topic)) {
-        throw new SourceTrimmedException("topic " + topic + " was removed from the key topics");
-      }
+    if (state.clusterId().equals(client.getLayout().clusterId())
+        && listRemovedTopics(state).isEmpty()) {
+      return;
     }
-    if (findReplacement(state, client.getLayout()).isPresent()) {
+    long requiredOffset = state.history().metadataOffset();
+    long currentOffset = client.readMetadataOffset();
+    if (requiredOffset == 0 || currentOffset < requiredOffset) {
       Futures.sleepFor(METADATA_DELAY);
-      Optional<String> replacement = findReplacement(state, refreshLayout());
-      if (replacement.isPresent()) {
-        throw new SourceDivergedException(replacement.get());
-      }
+      currentOffset = client.readMetadataOffset();
     }
+    ClusterLayout layout = refreshLayout();
+    if (!layout.clusterId().equals(state.clusterId())) {
+      throw new SourceDivergedException(
+          "the brokers belong to cluster %s, but the backup is of cluster %s"
+              .formatted(layout.clusterId(), state.clusterId()));
+    }
+    List<String> removedTopics = listRemovedTopics(state);
+    if (removedTopics.isEmpty()) {
+      return;
+    }
+    String topic = removedTopics.getFirst();
+    Map<PartitionId, LogPrefix> remaining = state.indexPrefixes();
+    remaining.keySet().removeIf(partition -> removedTopics.contains(partition.topic()));
+    if (currentOffset < requiredOffset
+        || !Set.copyOf(layout.listPartitions()).containsAll(remaining.keySet())) {
+      throw new SourceDivergedException(
+          ("the cluster lacks topic %s, and its metadata is older than the backup's; its"
+                  + " controllers have old disks")
+              .formatted(topic));
+    }
+    reader.verifyLastBatches(remaining);
+    if (!config.get().listBackedUpTopics().contains(topic)) {
+      throw new SourceTrimmedException("topic " + topic + " was removed from the key topics");
+    }
+    throw new SourceTrimmedException(
+        "topic %s was deleted%s"
+            .formatted(topic, layout.topics().containsKey(topic) ? " and created again" : ""));
+  }
+
+  private List<String> listRemovedTopics(CutState state) throws IOException {
+    Set<String> configuredTopics = config.get().listBackedUpTopics();
+    ClusterLayout layout = client.getLayout();
+    List<String> removedTopics = new ArrayList<>();
+    state
+        .topics()
+        .forEach(
+            (name, topic) -> {
+              ClusterLayout.Topic current = layout.topics().get(name);
+              if (!configuredTopics.contains(name)
+                  || current == null
+                  || !current.getUuid().equals(topic.id())) {
+                removedTopics.add(name);
+              }
+            });
+    return removedTopics;
+  }
+
+  /** Returns an offset of the controller's log after the topics of {@link #describeTopics}. */
+  long getMetadataOffset() {
+    return metadataOffset;
   }
 
   SortedMap<String, CutState.Topic> describeTopics() throws IOException {
@@ -125,6 +179,7 @@ final class KafkaSession implements Closeable {
     if (!settingsByTopic.keySet().containsAll(layouts.keySet())
         || System.nanoTime() - settingsReadAtNanos > SETTINGS_MAX_AGE.toNanos()) {
       settingsByTopic = client.readSettings(layouts.keySet());
+      metadataOffset = client.readMetadataOffset();
       settingsReadAtNanos = System.nanoTime();
     }
     SortedMap<String, CutState.Topic> topics = new TreeMap<>();
@@ -143,22 +198,5 @@ final class KafkaSession implements Closeable {
   public void close() {
     reader.close();
     client.close();
-  }
-
-  private static Optional<String> findReplacement(CutState state, ClusterLayout layout) {
-    if (!layout.clusterId().equals(state.clusterId())) {
-      return Optional.of(
-          "the brokers belong to cluster %s, but the backup is of cluster %s"
-              .formatted(layout.clusterId(), state.clusterId()));
-    }
-    for (Map.Entry<String, CutState.Topic> topic : state.topics().entrySet()) {
-      ClusterLayout.Topic current = layout.topics().get(topic.getKey());
-      if (current == null || !current.getUuid().equals(topic.getValue().id())) {
-        return Optional.of(
-            "topic %s was deleted%s"
-                .formatted(topic.getKey(), current == null ? "" : " and created again"));
-      }
-    }
-    return Optional.empty();
   }
 }

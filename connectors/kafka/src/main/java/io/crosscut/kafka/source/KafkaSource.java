@@ -1,5 +1,7 @@
 package io.crosscut.kafka.source;
 
+import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.kafka.cut.TopicHistory;
 import io.crosscut.connector.external.CutClosure;
 import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.external.DependencyCursor;
@@ -127,6 +129,18 @@ public final class KafkaSource
     // The cached batches can be of a lost history.
     close();
     return new KafkaSnapshot(config, readCurrentState(), getStreamCount());
+  }
+
+  @Override
+  public SourceSnapshot openSuccessorSnapshot(Marker previous) throws IOException {
+    close();
+    CutState state =
+        readCurrentState()
+            .inheritDeletions(
+                decodeMarker(previous),
+                config.get().listBackedUpTopics(),
+                System.currentTimeMillis());
+    return new KafkaSnapshot(config, state, getStreamCount());
   }
 
   @Override
@@ -284,21 +298,43 @@ public final class KafkaSource
             : new CutBuilder(getSession(), state).buildExtension(uncovered, missing);
     List<ExternalDependency> unobserved =
         new CutBuilder(getSession(), state).selectUnobservedCommits(required);
+    CutCoverage extendedCoverage = uncovered.isEmpty() ? coverage : new CutCoverage(extended);
+    List<ExternalDependency> deleted =
+        missing.stream()
+            .filter(each -> canNameDeletedTopic(each, extendedCoverage, observedMsByStreamId))
+            .toList();
+    missing.removeAll(Set.copyOf(deleted));
     return new MarkerExtension(
         uncovered.isEmpty()
             ? proposed
             : encodeMarker(proposed.epoch(), extended, proposed.positions().size()),
         missing,
-        Stream.concat(
-                unobserved.stream(),
-                listUnverifiable(
-                    extended,
-                    uncovered.isEmpty() ? coverage : new CutCoverage(extended),
-                    required,
-                    observedMsByStreamId)
-                    .stream())
+        Stream.of(
+                unobserved,
+                deleted,
+                listUnverifiable(extended, extendedCoverage, required, observedMsByStreamId))
+            .flatMap(List::stream)
             .toList(),
         /* needsNewProposals= */ !unobserved.isEmpty());
+  }
+
+  /**
+   * Returns whether {@code dependency} can be of an earlier topic with the same name. A context
+   * keeps such a position until its next write, and then carries it without its time.
+   */
+  private boolean canNameDeletedTopic(
+      ExternalDependency dependency, CutCoverage coverage, Map<Long, Long> observedMsByStreamId) {
+    TopicHistory.Deletion deletion = coverage.findDeletion(dependency).orElse(null);
+    if (deletion == null) {
+      return false;
+    }
+    long observedMs =
+        Math.min(
+            proposedAtMs - DependencyContext.CARRIED_RETENTION.toMillis(),
+            observedMsByStreamId.getOrDefault(
+                coverage.computeTimeStreamId(dependency), proposedAtMs));
+    return CutCoverage.getRequiredEndOffset(dependency) <= deletion.endOffset()
+        || observedMs <= deletion.beforeMs() + LOST_TOKEN_LIFETIME.toMillis();
   }
 
   /**
@@ -317,7 +353,7 @@ public final class KafkaSource
         .filter(
             dependency ->
                 onRewoundGroups.contains(dependency)
-                    || coverage.findPossibleLossMs(dependency).stream()
+                    || coverage.findElectionMs(dependency).stream()
                         .anyMatch(
                             lossMs ->
                                 lossMs + LOST_TOKEN_LIFETIME.toMillis()
