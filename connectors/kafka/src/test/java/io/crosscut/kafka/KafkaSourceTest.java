@@ -527,8 +527,8 @@ class KafkaSourceTest {
     Marker withLostRecord =
         CutCodec.encodeMarker(
             1,
-            new CutState(
-                state.clusterId(), state.topics(), partitions, List.of(), state.history()),
+            new CutState(state.clusterId(), state.topics(), partitions, List.of())
+                .withHistory(state.history()),
             8);
     assertThatThrownBy(() -> verifyMarker(withLostRecord))
         .isInstanceOf(SourceDivergedException.class)
@@ -593,11 +593,7 @@ class KafkaSourceTest {
   }
 
   private static Marker encodeWithHistory(CutState state, TopicHistory history) throws IOException {
-    return CutCodec.encodeMarker(
-        1,
-        new CutState(
-            state.clusterId(), state.topics(), state.partitions(), state.offsetsLogs(), history),
-        8);
+    return CutCodec.encodeMarker(1, state.withHistory(history), 8);
   }
 
   private void verifyMarker(Marker marker) throws IOException {

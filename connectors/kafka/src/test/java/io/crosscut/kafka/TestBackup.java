@@ -1,5 +1,10 @@
 package io.crosscut.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import io.crosscut.connector.source.UploadListing;
+import java.util.concurrent.atomic.AtomicLong;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.crosscut.connector.external.CutClosure;
@@ -54,6 +59,7 @@ public final class TestBackup implements StagedSource, Closeable {
 
   private final Path directory;
   private final StagingTarget staging;
+  private final AtomicLong clockNanos = new AtomicLong();
   private KafkaConfig config;
   private KafkaSource source;
   private SourceCursor cursor;
@@ -69,7 +75,7 @@ public final class TestBackup implements StagedSource, Closeable {
     this.directory = directory;
     this.config = config;
     staging = new StagingTarget(new SystemDisk(), directory);
-    source = new KafkaSource(() -> this.config);
+    source = new KafkaSource(() -> this.config, clockNanos::get);
   }
 
   public static KafkaConfig createConfig(
@@ -104,6 +110,25 @@ public final class TestBackup implements StagedSource, Closeable {
     config = newConfig;
   }
 
+  /** Advances the clock that schedules the copies of compacted partitions. */
+  public void advanceClock(Duration duration) {
+    clockNanos.addAndGet(duration.toNanos());
+  }
+
+  /** Stores the source's listed uploads, as two standbys do. */
+  public void storeUploads() throws IOException {
+    for (UploadListing.Upload upload : source.listUploads()) {
+      ByteBuffer content = ByteBuffer.allocate((int) upload.writtenBytes());
+      assertThat(source.readBlob(upload.blobId(), 0, content)).isTrue();
+      try (SourceWriter.BlobWriter blob =
+          staging.openSource(getTopology()).createBlob(upload.blobId())) {
+        blob.writeChunk(0, content.flip());
+        blob.syncBlob();
+      }
+      source.recordStoredUpload(upload.blobId());
+    }
+  }
+
   public void setCutEndTime(Instant time) {
     cutEndTime = time;
   }
@@ -111,7 +136,7 @@ public final class TestBackup implements StagedSource, Closeable {
   /** Replaces the source by one that knows only the last marker, as on another host. */
   public void replaceAgent() throws IOException {
     source.close();
-    source = new KafkaSource(() -> config);
+    source = new KafkaSource(() -> config, clockNanos::get);
     cursor =
         callSource(
             () -> {
@@ -163,6 +188,7 @@ public final class TestBackup implements StagedSource, Closeable {
       batch.commitRecords(new byte[0]);
     }
     marker = end;
+    source.retainFrom(end);
   }
 
   /** Extends {@code proposed} in a source that has not made that proposal. */
@@ -234,8 +260,9 @@ public final class TestBackup implements StagedSource, Closeable {
   }
 
   @Override
-  public InputStream openBlob(BlobReference blob) {
-    throw new UnsupportedOperationException();
+  public InputStream openBlob(BlobReference blob) throws IOException {
+    staging.openSource(getTopology()).verifyBlob(blob);
+    return staging.openSource(getTopology()).openBlob(blob);
   }
 
   @Override

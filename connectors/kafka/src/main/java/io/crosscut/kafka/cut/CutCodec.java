@@ -1,5 +1,7 @@
 package io.crosscut.kafka.cut;
 
+import io.crosscut.connector.source.BlobReference;
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
@@ -47,6 +49,10 @@ public final class CutCodec {
   private static final int MAX_UNCOMPRESSED_ITEM_COUNT = 1024;
 
   private static final int ZSTD_LEVEL = 1;
+
+  /** Has the layout of version 3. An earlier release would ship or restore it without the parts. */
+  private static final byte VERSION_WITH_PARTS = 4;
+
   private static final byte VERSION_COMPRESSED = 3;
   private static final byte VERSION = 2;
   private static final byte VERSION_WITHOUT_LEADERS = 1;
@@ -100,9 +106,9 @@ public final class CutCodec {
     boolean hasLeaders =
         !state.partitions().stream().allMatch(each -> each.leaders().equals(LeaderHistory.UNKNOWN));
     byte version =
-        itemCount > MAX_UNCOMPRESSED_ITEM_COUNT
+        itemCount > MAX_UNCOMPRESSED_ITEM_COUNT || state.compactedPrefixes().hasParts()
             ? VERSION_COMPRESSED
-            : hasLeaders || !state.history().equals(TopicHistory.UNKNOWN) ? VERSION : VERSION_WITHOUT_LEADERS;
+            : hasLeaders || hasTrailer(state) ? VERSION : VERSION_WITHOUT_LEADERS;
     byte[] bytes = new Encoder(version).writeState(state);
     requireFittingSize(bytes.length);
     return bytes;
@@ -111,8 +117,8 @@ public final class CutCodec {
   public static CutState decodeState(byte[] bytes) throws CorruptDataException {
     ByteReader input = new ByteReader(bytes, 0, bytes.length);
     byte version = input.readByte();
-    if (version == VERSION_COMPRESSED) {
-      return new Decoder(version, readColumn(input), readColumn(input), readColumn(input))
+    if (version == VERSION_COMPRESSED || version == VERSION_WITH_PARTS) {
+      return new Decoder(VERSION_COMPRESSED, readColumn(input), readColumn(input), readColumn(input))
           .readState();
     }
     if (version != VERSION && version != VERSION_WITHOUT_LEADERS) {
@@ -120,6 +126,11 @@ public final class CutCodec {
           "a Kafka position has version " + version + "; upgrade the connector");
     }
     return new Decoder(version, input, input, input).readState();
+  }
+
+  private static boolean hasTrailer(CutState state) {
+    return !state.history().equals(TopicHistory.UNKNOWN)
+        || !state.compactedPrefixes().equals(CompactedPrefixes.NONE);
   }
 
   private static void requireFittingSize(int byteCount) throws OversizedStateException {
@@ -199,10 +210,15 @@ public final class CutCodec {
         output.writeVarLong(log.prefix().endOffset() - log.appliedOffset());
       }
       // A reader of an earlier release ignores these bytes.
-      if (!state.history().equals(TopicHistory.UNKNOWN)) {
+      if (hasTrailer(state)) {
         writeHistory(state.history());
       }
-      ByteWriter position = new ByteWriter().writeByte(version);
+      if (!state.compactedPrefixes().equals(CompactedPrefixes.NONE)) {
+        writeCompactedPrefixes(state.compactedPrefixes());
+      }
+      ByteWriter position =
+          new ByteWriter()
+              .writeByte(state.compactedPrefixes().hasParts() ? VERSION_WITH_PARTS : version);
       if (version == VERSION_COMPRESSED) {
         requireFittingSize(output.getSize() + lags.getSize() + logOffsets.getSize());
         List.of(output, lags, logOffsets).forEach(column -> writeColumn(position, column));
@@ -221,6 +237,27 @@ public final class CutCodec {
                 var _ = writeText(topic);
                 output.writeVarLong(deletion.beforeMs()).writeVarLong(deletion.endOffset());
               });
+    }
+
+    private void writeCompactedPrefixes(CompactedPrefixes prefixes) {
+      output.writeVarLong(prefixes.prefixesByStream().size());
+      prefixes.prefixesByStream().forEach(this::writeCompactedPrefix);
+      CompactedPrefixes.Next next = prefixes.next();
+      output.writeVarLong(next == null ? 0 : 1);
+      if (next != null) {
+        writeCompactedPrefix(next.streamIndex(), next.prefix());
+        output
+            .writeVarLong(next.partBytes())
+            .writeBytes(ByteBuffer.wrap(next.getLastPart().sha256()));
+      }
+    }
+
+    private void writeCompactedPrefix(int streamIndex, CompactedPrefixes.Prefix prefix) {
+      output
+          .writeVarLong(streamIndex)
+          .writeLong(prefix.id())
+          .writeVarLong(prefix.partCount())
+          .writeVarLong(prefix.endOffset());
     }
 
     private void writeTopic(String name, Topic topic) {
@@ -325,7 +362,29 @@ public final class CutCodec {
         offsetsLogs.add(new OffsetsLog(prefix, prefix.endOffset() - input.readVarLong()));
       }
       TopicHistory history = input.hasRemaining() ? readHistory() : TopicHistory.UNKNOWN;
-      return new CutState(clusterId, topics, partitions, offsetsLogs, history);
+      CompactedPrefixes prefixes =
+          input.hasRemaining() ? readCompactedPrefixes() : CompactedPrefixes.NONE;
+      return new CutState(clusterId, topics, partitions, offsetsLogs, history, prefixes);
+    }
+
+    private CompactedPrefixes readCompactedPrefixes() throws CorruptDataException {
+      SortedMap<Integer, CompactedPrefixes.Prefix> prefixesByStream = new TreeMap<>();
+      for (int count = input.readVarInt(); count > 0; count--) {
+        prefixesByStream.put(input.readVarInt(), readCompactedPrefix());
+      }
+      return new CompactedPrefixes(
+          prefixesByStream,
+          input.readVarInt() == 0
+              ? null
+              : new CompactedPrefixes.Next(
+                  input.readVarInt(),
+                  readCompactedPrefix(),
+                  input.readVarLong(),
+                  HexFormat.of().formatHex(input.readBytes(BlobReference.SHA256_BYTES))));
+    }
+
+    private CompactedPrefixes.Prefix readCompactedPrefix() throws CorruptDataException {
+      return new CompactedPrefixes.Prefix(input.readLong(), input.readVarInt(), input.readVarLong());
     }
 
     private TopicHistory readHistory() throws CorruptDataException {

@@ -1,5 +1,6 @@
 package io.crosscut.kafka.cut;
 
+import java.util.Map;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.RecordSink;
@@ -10,7 +11,8 @@ import java.nio.ByteBuffer;
 /**
  * Maps a cut to the backup's records. An entry of a partition's stream is one record batch as the
  * broker stores it, at the batch's last offset, so that a trim keeps a batch that is partly live.
- * Stream 0 also has the {@link CutState} under the empty key.
+ * Stream 0 also has the {@link CutState} under the empty key. All other keys are the parts of
+ * {@link CompactedPrefixes}.
  */
 public final class CutRecords {
   private static final ByteBuffer EMPTY_KEY = ByteBuffer.allocate(0);
@@ -29,6 +31,32 @@ public final class CutRecords {
     record.clear();
     mutations.trim(startOffset);
     sendRecord(sink, streamIndex);
+  }
+
+  /** Adds and deletes the parts in which the states of two consecutive markers differ. */
+  public void writeParts(RecordSink sink, CompactedPrefixes start, CompactedPrefixes end)
+      throws IOException {
+    for (Map.Entry<Integer, CompactedPrefixes.Prefix> entry : start.prefixesByStream().entrySet()) {
+      deleteDroppedParts(sink, entry.getKey(), entry.getValue(), end);
+    }
+    if (start.next() instanceof CompactedPrefixes.Next previous) {
+      deleteDroppedParts(sink, previous.streamIndex(), previous.prefix(), end);
+    }
+    if (end.next() instanceof CompactedPrefixes.Next next && !next.equals(start.next())) {
+      record.clear();
+      mutations.putBlob(next.prefix().encodeKey(next.prefix().partCount() - 1), next.getLastPart());
+      sendRecord(sink, next.streamIndex());
+    }
+  }
+
+  private void deleteDroppedParts(
+      RecordSink sink, int streamIndex, CompactedPrefixes.Prefix prefix, CompactedPrefixes end)
+      throws IOException {
+    for (int index = end.countParts(streamIndex, prefix.id()); index < prefix.partCount(); index++) {
+      record.clear();
+      mutations.delete(prefix.encodeKey(index));
+      sendRecord(sink, streamIndex);
+    }
   }
 
   /** Stores the marker's own bytes, because another release can encode its state differently. */

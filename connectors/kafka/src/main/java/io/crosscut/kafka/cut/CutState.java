@@ -21,13 +21,14 @@ public record CutState(
     SortedMap<String, Topic> topics,
     List<Partition> partitions,
     List<OffsetsLog> offsetsLogs,
-    TopicHistory history) {
+    TopicHistory history,
+    CompactedPrefixes compactedPrefixes) {
   public CutState(
       String clusterId,
       SortedMap<String, Topic> topics,
       List<Partition> partitions,
       List<OffsetsLog> offsetsLogs) {
-    this(clusterId, topics, partitions, offsetsLogs, TopicHistory.UNKNOWN);
+    this(clusterId, topics, partitions, offsetsLogs, TopicHistory.UNKNOWN, CompactedPrefixes.NONE);
   }
 
   /** A topic, with those of its settings that differ from {@link TopicDefaults}. */
@@ -81,12 +82,31 @@ public record CutState(
       }
     }
     deletions.keySet().retainAll(configuredTopics);
-    return new CutState(
-        clusterId,
-        topics,
-        partitions,
-        offsetsLogs,
-        new TopicHistory(history.metadataOffset(), deletions));
+    return withHistory(new TopicHistory(history.metadataOffset(), deletions));
+  }
+
+  public CutState withHistory(TopicHistory newHistory) {
+    return new CutState(clusterId, topics, partitions, offsetsLogs, newHistory, compactedPrefixes);
+  }
+
+  public CutState withCompactedPrefixes(CompactedPrefixes newPrefixes) {
+    return new CutState(clusterId, topics, partitions, offsetsLogs, history, newPrefixes);
+  }
+
+  public boolean isCompacted(Partition partition) {
+    return requireNonNull(topics.get(partition.id.topic()))
+        .settings
+        .getOrDefault("cleanup.policy", "delete")
+        .contains("compact");
+  }
+
+  /** Returns the offset below which a stream has no entry. */
+  public long getTrimOffset(int streamIndex) {
+    return streamIndex >= partitions.size()
+        ? 0
+        : Math.max(
+            partitions.get(streamIndex).startOffset,
+            compactedPrefixes.getReplacedOffset(streamIndex));
   }
 
   /** Returns the prefixes of the partitions, in stream order, and then of the offsets logs. */

@@ -1,5 +1,6 @@
 package io.crosscut.kafka.cut;
 
+import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.audit.ChangeCollector;
 import io.crosscut.connector.audit.StrandedWrite.Operation;
 import io.crosscut.kafka.broker.LogBatch;
@@ -8,9 +9,15 @@ import java.nio.ByteBuffer;
 
 /** Lists the messages of a record of {@link CutRecords}, also those of an aborted transaction. */
 public final class MessageCollector extends ChangeCollector {
-  /** The only key is that of the {@link CutState}. */
+  /** No key is an application's: they are of the {@link CutState} and its prefixes' parts. */
   @Override
   public void put(ByteBuffer key, ByteBuffer value) {}
+
+  @Override
+  public void putBlob(ByteBuffer key, BlobReference blob) {}
+
+  @Override
+  public void delete(ByteBuffer key) {}
 
   @Override
   public void append(long offset, ByteBuffer key, ByteBuffer value) throws IOException {

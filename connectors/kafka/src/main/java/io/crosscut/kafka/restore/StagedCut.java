@@ -1,5 +1,11 @@
 package io.crosscut.kafka.restore;
 
+import io.crosscut.platform.codec.ByteReader;
+import io.crosscut.connector.source.RecordSink;
+import io.crosscut.kafka.cut.CompactedPrefixes;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import io.crosscut.connector.restore.StagedSource;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationVisitor;
@@ -73,7 +79,43 @@ final class StagedCut {
   }
 
   private void scanBatches(int streamIndex, BatchVisitor visitor) throws IOException {
-    source.scanStream(streamIndex, new StreamVisitor(visitor));
+    CompactedPrefixes.Prefix prefix = state.compactedPrefixes().getPrefix(streamIndex);
+    AtomicInteger partCount = new AtomicInteger();
+    source.scanStream(
+        streamIndex,
+        new StreamVisitor(visitor) {
+          @Override
+          public void putBlob(ByteBuffer key, BlobReference blob) throws IOException {
+            // The keys precede the entries. The other parts are of an unfinished copy.
+            if (blob.id().getMostSignificantBits() == prefix.id()) {
+              scanPart(blob, visitor);
+              partCount.incrementAndGet();
+            }
+          }
+        });
+    requireParts(streamIndex, partCount.get());
+  }
+
+  private void scanPart(BlobReference blob, BatchVisitor visitor) throws IOException {
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(source.openBlob(blob)))) {
+      for (int length = input.readInt(); length != 0; length = input.readInt()) {
+        ByteReader.checkLength(length, RecordSink.MAX_RECORD_BYTES);
+        byte[] batch = new byte[length];
+        input.readFully(batch);
+        visitor.visitBatch(LogBatch.parseBatches(ByteBuffer.wrap(batch)).getFirst());
+      }
+    }
+  }
+
+  /** Fails unless the stream has all parts of its compacted prefix. */
+  private void requireParts(int streamIndex, int partCount) throws CorruptDataException {
+    int expectedCount = state.compactedPrefixes().getPrefix(streamIndex).partCount();
+    if (partCount != expectedCount) {
+      throw new CorruptDataException(
+          "%s has %d of its %d compacted parts"
+              .formatted(state.partitions().get(streamIndex).id(), partCount, expectedCount));
+    }
   }
 
   /** Returns the first offset of the transaction that {@code batch} continues or ends, if any. */
@@ -88,7 +130,7 @@ final class StagedCut {
         : null;
   }
 
-  private static final class StreamVisitor implements MutationVisitor {
+  private static class StreamVisitor implements MutationVisitor {
     private final BatchVisitor visitor;
     private @Nullable CutState state;
 
@@ -107,7 +149,7 @@ final class StagedCut {
     }
 
     @Override
-    public void putBlob(ByteBuffer key, BlobReference blob) {}
+    public void putBlob(ByteBuffer key, BlobReference blob) throws IOException {}
 
     @Override
     public void delete(ByteBuffer key) {}

@@ -1,5 +1,7 @@
 package io.crosscut.kafka.source;
 
+import java.util.TreeMap;
+import io.crosscut.kafka.cut.CompactedPrefixes;
 import io.crosscut.kafka.cut.TopicHistory;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -63,7 +65,16 @@ final class CutBuilder {
   CutState buildSnapshot() throws IOException {
     raiseToHighWatermarks(prefixes.listHighWatermarks());
     prefixes.getPrefixes().forEach((log, prefix) -> appliedOffsets.put(log, prefix.endOffset()));
-    return buildState(/* newLogStarts= */ null);
+    CutState state = buildState(/* newLogStarts= */ null);
+    SortedMap<Integer, CompactedPrefixes.Prefix> seeded = new TreeMap<>();
+    for (int index = 0; index < state.partitions().size(); index++) {
+      CutState.Partition partition = state.partitions().get(index);
+      if (state.isCompacted(partition)
+          && partition.prefix().endOffset() > partition.startOffset()) {
+        seeded.put(index, new CompactedPrefixes.Prefix(0, 0, partition.prefix().endOffset()));
+      }
+    }
+    return state.withCompactedPrefixes(new CompactedPrefixes(seeded, null));
   }
 
   /**
@@ -487,6 +498,6 @@ final class CutBuilder {
               Math.max(history.metadataOffset(), session.getMetadataOffset()),
               history.deletionsByTopic());
     }
-    return new CutState(base.clusterId(), topics, partitions, offsetsLogs, history);
+    return new CutState(base.clusterId(), topics, partitions, offsetsLogs, history, base.compactedPrefixes());
   }
 }

@@ -87,12 +87,11 @@ final class KafkaCursor implements SourceCursor {
     }
     discardBatches(session.getReader(), end);
     for (int index = 0; index < end.partitions().size(); index++) {
-      long startOffset = end.partitions().get(index).startOffset();
-      boolean isNew = index >= reached.partitions().size();
-      if (startOffset > (isNew ? 0 : reached.partitions().get(index).startOffset())) {
-        records.writeTrim(sink, index, startOffset);
+      if (end.getTrimOffset(index) > reached.getTrimOffset(index)) {
+        records.writeTrim(sink, index, end.getTrimOffset(index));
       }
     }
+    records.writeParts(sink, reached.compactedPrefixes(), end.compactedPrefixes());
     if (!end.equals(reached)) {
       records.writeState(sink, marker);
     }

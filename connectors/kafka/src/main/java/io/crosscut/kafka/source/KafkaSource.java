@@ -1,5 +1,10 @@
 package io.crosscut.kafka.source;
 
+import io.crosscut.connector.source.StagedUploads;
+import io.crosscut.connector.source.BlobObject;
+import io.crosscut.connector.source.BlobAccess;
+import java.util.function.LongSupplier;
+import java.util.UUID;
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.kafka.cut.TopicHistory;
 import io.crosscut.connector.external.CutClosure;
@@ -56,11 +61,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KafkaSource
     implements Source,
+        BlobAccess,
         ContentInspection,
         CutClosure,
         EndObserver,
         ScratchStorage,
         ServerInspection,
+        StagedUploads,
         TopologyBinding {
   /**
    * An observation this long after a possible loss can still be of a lost record, because clocks
@@ -69,6 +76,7 @@ public final class KafkaSource
   private static final Duration LOST_TOKEN_LIFETIME = Duration.ofSeconds(5);
 
   private final Supplier<KafkaConfig> config;
+  private final PrefixReplacer prefixReplacer;
   private final Map<PartitionId, Long> streamIds = new HashMap<>();
   private @Nullable KafkaSession session;
   private @Nullable Marker newestMarker;
@@ -79,7 +87,13 @@ public final class KafkaSource
   private boolean isLayoutObserved;
 
   public KafkaSource(Supplier<KafkaConfig> config) {
+    this(config, System::nanoTime);
+  }
+
+  /** {@code monotonicClock} schedules the copies of compacted partitions. */
+  public KafkaSource(Supplier<KafkaConfig> config, LongSupplier monotonicClock) {
     this.config = config;
+    prefixReplacer = new PrefixReplacer(config, monotonicClock);
   }
 
   @Override
@@ -95,7 +109,7 @@ public final class KafkaSource
 
   @Override
   public void reconnect() {
-    close();
+    closeSession();
   }
 
   /** The streams are numbered, so only their count can differ from the topology's. */
@@ -152,9 +166,12 @@ public final class KafkaSource
     boolean isLayoutConfirmed = isLayoutObserved;
     isLayoutObserved = false;
     proposedAtMs = System.currentTimeMillis();
+    Marker start = requireStart(previous);
+    CutState closed = decodeMarker(start);
+    CutState proposed = new CutBuilder(getSession(), closed).buildProposal(isLayoutConfirmed);
     CutState state =
-        new CutBuilder(getSession(), decodeMarker(requireStart(previous)))
-            .buildProposal(isLayoutConfirmed);
+        proposed.withCompactedPrefixes(
+            prefixReplacer.proposePrefixes(closed, start.epoch(), proposed));
     Marker marker = encodeMarker(lastEpoch, state, getStreamCount());
     newestMarker = marker;
     return LongStream.rangeClosed(firstEpoch, lastEpoch)
@@ -250,7 +267,38 @@ public final class KafkaSource
 
   /** Each topic's own retention bounds the backlog, so production always wins (rule 13). */
   @Override
-  public void retainFrom(Marker marker) {}
+  public void retainFrom(Marker marker) {
+    prefixReplacer.releaseParts(marker.epoch());
+  }
+
+  @Override
+  public List<Upload> listUploads() {
+    return prefixReplacer.listUploads();
+  }
+
+  @Override
+  public void recordStoredUpload(UUID blobId) {
+    prefixReplacer.recordStoredUpload(blobId);
+  }
+
+  @Override
+  public boolean readBlob(UUID blobId, long offset, ByteBuffer destination) {
+    return prefixReplacer.readBlob(blobId, offset, destination);
+  }
+
+  /** The parts are on the heap. */
+  @Override
+  public boolean verifiesChunks(UUID blobId) {
+    return true;
+  }
+
+  @Override
+  public List<UUID> listObsoleteBlobs(List<BlobObject> objects) {
+    return objects.stream()
+        .map(object -> object.blob().id())
+        .filter(prefixReplacer::isPartLost)
+        .toList();
+  }
 
   @Override
   public Set<Long> listStreamIds() throws IOException {
@@ -378,6 +426,11 @@ public final class KafkaSource
 
   @Override
   public void close() {
+    prefixReplacer.discardState();
+    closeSession();
+  }
+
+  private void closeSession() {
     if (session != null) {
       session.close();
       session = null;

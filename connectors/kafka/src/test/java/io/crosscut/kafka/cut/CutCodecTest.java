@@ -73,6 +73,37 @@ class CutCodecTest {
     assertThat(HexFormat.of().formatHex(CutCodec.encodeState(state))).isEqualTo(VERSION_1);
   }
 
+  /** An earlier release stops reading before the trailer. */
+  @Test
+  void trailerFollowsTheUnchangedFields() throws IOException {
+    CutState state =
+        STATE
+            .withHistory(
+                new TopicHistory(5, new TreeMap<>(Map.of("pay", new TopicHistory.Deletion(6, 7)))))
+            .withCompactedPrefixes(
+                new CompactedPrefixes(
+                    new TreeMap<>(Map.of(0, new CompactedPrefixes.Prefix(0, 0, 8))), null));
+    String form = VERSION_2 + "0501020607" + "01" + "00" + "0000000000000000" + "0008" + "00";
+
+    assertThat(HexFormat.of().formatHex(CutCodec.encodeState(state))).isEqualTo(form);
+    assertThat(CutCodec.decodeState(HexFormat.of().parseHex(form))).isEqualTo(state);
+  }
+
+  @Test
+  void stateWithPartsHasAVersionThatEarlierReleasesRefuse() throws IOException {
+    CutState state =
+        STATE.withCompactedPrefixes(
+            new CompactedPrefixes(
+                new TreeMap<>(Map.of(0, new CompactedPrefixes.Prefix(-3, 2, 100))),
+                new CompactedPrefixes.Next(
+                    0, new CompactedPrefixes.Prefix(-4, 1, 200), 1 << 18, "ab".repeat(32))));
+
+    byte[] bytes = CutCodec.encodeState(state);
+
+    assertThat(bytes).startsWith(4);
+    assertThat(CutCodec.decodeState(bytes)).isEqualTo(state);
+  }
+
   @Test
   void compressedFormIsRead() throws IOException {
     assertThat(CutCodec.decodeState(HexFormat.of().parseHex(VERSION_3))).isEqualTo(STATE);
