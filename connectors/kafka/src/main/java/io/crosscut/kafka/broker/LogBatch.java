@@ -102,12 +102,17 @@ public record LogBatch(RecordBatch header, ByteBuffer bytes) {
       }
       return;
     }
-    try (InputStream records = batch.recordInputStream(BufferSupplier.create())) {
+    try (InputStream records = openCompressedRecords()) {
       for (int count = countRecords(); count > 0; count--) {
         visitBody(
             batch, ByteBuffer.wrap(records.readNBytes(ByteUtils.readVarint(records))), visitor);
       }
     }
+  }
+
+  /** Decompresses the records in Kafka's encoding. No setting of a broker limits their size. */
+  public InputStream openCompressedRecords() {
+    return ((DefaultRecordBatch) header).recordInputStream(BufferSupplier.create());
   }
 
   private static void visitBody(

@@ -8,12 +8,14 @@ import io.crosscut.externalclient.InvalidDependencyTokenException;
 import io.crosscut.kafka.broker.LogBatch;
 import io.crosscut.kafkaclient.KafkaDependencies;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the tokens of batches to one consumer. A context repeats its token, in all partitions,
@@ -31,7 +33,48 @@ final class TokenReader {
   private long knownBytes;
 
   void readTokens(LogBatch batch, DependencySink sink) throws IOException {
-    batch.visitEncodedRecords((_, _, content) -> readToken(content, sink));
+    if (!batch.header().isCompressed()) {
+      batch.visitEncodedRecords((_, _, content) -> readToken(content, sink));
+    } else if (!batch.header().isControlBatch() && batch.countRecords() > 0) {
+      try (InputStream records = batch.openCompressedRecords()) {
+        for (int count = batch.countRecords(); count > 0; count--) {
+          readToken(records, sink);
+        }
+      }
+    }
+  }
+
+  /** Reads one record and keeps only its token, because any other field can exceed the heap. */
+  private void readToken(InputStream records, DependencySink sink) throws IOException {
+    // The length, the attributes, the timestamp and the offset precede the key and the value.
+    var _ = ByteUtils.readVarint(records);
+    records.skipNBytes(1);
+    var _ = ByteUtils.readVarlong(records);
+    var _ = ByteUtils.readVarint(records);
+    var _ = readField(records, -1);
+    var _ = readField(records, -1);
+    byte[] token = null;
+    for (int count = ByteUtils.readVarint(records); count > 0; count--) {
+      if (Arrays.equals(readField(records, HEADER_NAME.length), HEADER_NAME)) {
+        token = readField(records, DependencyToken.MAX_ENCODED_BYTES);
+      } else {
+        var _ = readField(records, -1);
+      }
+    }
+    if (token == null || !passDependencies(token, token.length, token.length, sink)) {
+      sink.acceptUntrackedWrite();
+    }
+  }
+
+  /** Skips a field that exceeds {@code maxLength}, and returns null for it as for a null field. */
+  private static byte @Nullable [] readField(InputStream records, int maxLength)
+      throws IOException {
+    int length = ByteUtils.readVarint(records);
+    if (length < 0 || length > maxLength) {
+      records.skipNBytes(length);
+      return null;
+    }
+    return records.readNBytes(length);
   }
 
   /** Takes the last header with the token's name from a record's key, value and headers. */

@@ -3,12 +3,14 @@ package io.crosscut.kafka.source;
 import static io.crosscut.kafkaclient.KafkaDependencies.TOKEN_HEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.kafka.TestBackup;
 import io.crosscut.kafka.broker.LogBatch;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,7 @@ class TokenReaderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "gzip"})
+  @ValueSource(strings = {"none", "gzip", "lz4", "snappy", "zstd"})
   void lastHeaderWithTheExactNameIsTheToken(String compression) throws IOException {
     Header first = createHeader(FIRST, /* isComplete= */ true);
     Header second = createHeader(SECOND, /* isComplete= */ true);
@@ -58,6 +60,31 @@ class TokenReaderTest {
 
     assertThat(tokens.dependencies).containsExactly(SECOND);
     assertThat(tokens.untrackedCount).isEqualTo(3);
+  }
+
+  @Test
+  void compressedRecordIsNotCopiedToTheHeap() throws IOException {
+    byte[] large = new byte[16 << 20];
+    MemoryRecords batch =
+        MemoryRecords.withRecords(
+            Compression.zstd().build(),
+            new SimpleRecord(
+                0,
+                large,
+                large,
+                new Header[] {
+                  new RecordHeader("x", large), createHeader(FIRST, /* isComplete= */ true)
+                }),
+            createRecord(new RecordHeader(TOKEN_HEADER, large)),
+            createRecord(createHeader(SECOND, /* isComplete= */ true)));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    reader.readTokens(LogBatch.parseBatches(batch.buffer()).getFirst(), tokens);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(large.length);
+    assertThat(tokens.dependencies).containsExactly(FIRST, SECOND);
+    assertThat(tokens.untrackedCount).isEqualTo(1);
   }
 
   @Test
