@@ -17,6 +17,8 @@ import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.kafka.broker.ClusterClient;
+import io.crosscut.kafka.broker.TransactionCoordinators;
 import io.crosscut.kafka.cut.CutCodec;
 import io.crosscut.kafka.cut.CutCoverage;
 import io.crosscut.kafkaclient.KafkaDependencies;
@@ -198,6 +200,21 @@ class TransactionCutTest {
       assertThat(extension.missing()).containsExactly(claim);
       assertThat(listValues(backup, debits)).isEmpty();
       producer.abortTransaction();
+    }
+  }
+
+  @Test
+  void runningCoordinatorsProveThatAProducerIsUnknown() throws Exception {
+    createTransactionalProducer(cluster, context).close();
+    try (ClusterClient client = new ClusterClient(TestBackup.createConfig(cluster, null, debits))) {
+      TransactionCoordinators.States states =
+          KafkaClients.callBrokers(
+              () -> {
+                var _ = client.refreshLayout(List.of(debits));
+                return new TransactionCoordinators(client).readCompleteStates(Set.of(1L << 60));
+              });
+
+      assertThat(states.listedProducerIds()).isEmpty();
     }
   }
 

@@ -1,7 +1,5 @@
 package io.crosscut.kafka.cut;
 
-import java.util.stream.LongStream;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.external.WaitSupport.MarkerContent;
@@ -15,8 +13,10 @@ import io.crosscut.kafkaclient.KafkaDependencies;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from a marker alone whether its cut has what a dependency names. */
@@ -124,7 +124,7 @@ public final class CutCoverage implements MarkerContent {
     if (endOffset > 0 && endOffset <= partition.startOffset()) {
       return Presence.EXPIRED;
     }
-    // A proposal omits a commit while its coordinator fails over.
+    // The proposal of an earlier release omits a commit while its coordinator fails over.
     return coversDependency(dependency) ? Presence.PRESENT : Presence.DELAYED;
   }
 

@@ -1,8 +1,5 @@
 package io.crosscut.kafka.source;
 
-import java.util.TreeMap;
-import io.crosscut.kafka.cut.CompactedPrefixes;
-import io.crosscut.kafka.cut.TopicHistory;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,6 +8,7 @@ import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.kafka.broker.ClusterClient.OffsetKind;
 import io.crosscut.kafka.broker.ClusterLayout;
 import io.crosscut.kafka.broker.LogReader.LogBounds;
+import io.crosscut.kafka.cut.CompactedPrefixes;
 import io.crosscut.kafka.cut.CutCodec;
 import io.crosscut.kafka.cut.CutCoverage;
 import io.crosscut.kafka.cut.CutState;
@@ -18,11 +16,10 @@ import io.crosscut.kafka.cut.LeaderHistory;
 import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.OpenTransaction;
 import io.crosscut.kafka.cut.PartitionId;
+import io.crosscut.kafka.cut.TopicHistory;
 import io.crosscut.kafka.source.PrefixSet.LoggedTransaction;
 import io.crosscut.kafkaclient.KafkaDependencies;
-import io.crosscut.platform.Futures;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class CutBuilder {
   /** A cut that is further behind does not read its records here, which could take minutes. */
   private static final long MAX_SCANNED_OFFSETS = 100_000;
-
-  /** Covers the handover between two coordinators, during which neither lists a transaction. */
-  private static final Duration UNKNOWN_TRANSACTION_TIMEOUT = Duration.ofSeconds(1);
-
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
 
   private final KafkaSession session;
   private final CutState base;
@@ -256,27 +249,8 @@ final class CutBuilder {
                 .add(dependency);
           }
         });
-    dependents.keySet().retainAll(decideTransactions(dependents.keySet()));
+    dependents.keySet().retainAll(prefixes.includeCommitted(dependents.keySet()));
     return dependents.values().stream().flatMap(List::stream).distinct().toList();
-  }
-
-  /** Returns those of {@code transactions} that have no outcome. */
-  private Set<LoggedTransaction> decideTransactions(Set<LoggedTransaction> transactions)
-      throws IOException {
-    long startNanos = System.nanoTime();
-    Set<LoggedTransaction> undecided = new HashSet<>();
-    Set<LoggedTransaction> unknown = transactions;
-    while (true) {
-      PrefixSet.Undecided result = prefixes.includeCommitted(unknown);
-      undecided.addAll(result.ongoing());
-      unknown = result.unknown();
-      if (unknown.isEmpty()
-          || System.nanoTime() - startNanos > UNKNOWN_TRANSACTION_TIMEOUT.toNanos()) {
-        undecided.addAll(unknown);
-        return undecided;
-      }
-      Futures.sleepFor(RETRY_INTERVAL);
-    }
   }
 
   /**
@@ -323,7 +297,7 @@ final class CutBuilder {
           .filter(open -> producerIds.contains(open.producerId()))
           .forEach(open -> transactions.add(new LoggedTransaction(log, open)));
     }
-    var _ = decideTransactions(transactions);
+    var _ = prefixes.includeCommitted(transactions);
   }
 
   private PositionDependency nameCommit(OffsetCommit commit, long offset) {
@@ -498,6 +472,7 @@ final class CutBuilder {
               Math.max(history.metadataOffset(), session.getMetadataOffset()),
               history.deletionsByTopic());
     }
-    return new CutState(base.clusterId(), topics, partitions, offsetsLogs, history, base.compactedPrefixes());
+    return new CutState(
+        base.clusterId(), topics, partitions, offsetsLogs, history, base.compactedPrefixes());
   }
 }

@@ -1,8 +1,5 @@
 package io.crosscut.kafka.source;
 
-import io.crosscut.kafka.cut.LogPrefix;
-import java.util.List;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.connector.source.SourceDivergedException;
@@ -13,11 +10,15 @@ import io.crosscut.kafka.broker.ClusterClient;
 import io.crosscut.kafka.broker.ClusterLayout;
 import io.crosscut.kafka.broker.LogReader;
 import io.crosscut.kafka.cut.CutState;
+import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.PartitionId;
 import io.crosscut.platform.Futures;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -37,6 +38,7 @@ final class KafkaSession implements Closeable {
   private final ClusterClient client;
   private final LogReader reader;
   private final RecentStates states = new RecentStates();
+  private final Set<PrefixSet.LoggedTransaction> hangingTransactions = new HashSet<>();
   private Map<String, SortedMap<String, String>> settingsByTopic = Map.of();
   private long settingsReadAtNanos;
   private long metadataOffset;
@@ -65,6 +67,11 @@ final class KafkaSession implements Closeable {
 
   RecentStates getStates() {
     return states;
+  }
+
+  /** Returns the open transactions that are proven to have no coordinator. Callers add to it. */
+  Set<PrefixSet.LoggedTransaction> getHangingTransactions() {
+    return hangingTransactions;
   }
 
   ClusterLayout refreshLayout() throws IOException {

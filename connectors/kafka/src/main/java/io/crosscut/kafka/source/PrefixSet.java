@@ -42,14 +42,6 @@ final class PrefixSet {
   /** A transaction in one partition. */
   record LoggedTransaction(PartitionId partition, OpenTransaction transaction) {}
 
-  /**
-   * Transactions with no outcome.
-   *
-   * @param ongoing those whose producers have not yet asked for one
-   * @param unknown those that no coordinator reports as ongoing, as during its failover
-   */
-  record Undecided(Set<LoggedTransaction> ongoing, Set<LoggedTransaction> unknown) {}
-
   private static final Duration VERSION_1_COMMIT_TIMEOUT = Duration.ofSeconds(2);
 
   private final KafkaSession session;
@@ -230,20 +222,29 @@ final class PrefixSet {
     }
   }
 
-  /** Includes those of {@code transactions} that have committed, and returns the undecided ones. */
-  Undecided includeCommitted(Set<LoggedTransaction> transactions) throws IOException {
-    Undecided undecided = new Undecided(new HashSet<>(), new HashSet<>());
+  /**
+   * Includes those of {@code transactions} that have committed, and returns the undecided ones.
+   * Fails if the coordinator of one of them is down, because it can have acknowledged a commit.
+   */
+  Set<LoggedTransaction> includeCommitted(Set<LoggedTransaction> transactions) throws IOException {
+    Set<LoggedTransaction> undecided = new HashSet<>();
     if (transactions.isEmpty()) {
       return undecided;
     }
     // The coordinators come first: they report a commit until all its control records are readable.
-    TransactionCoordinators.States states =
-        new TransactionCoordinators(session.getClient())
-            .readStates(
-                transactions.stream()
-                    .map(logged -> logged.transaction.producerId())
-                    .collect(Collectors.toSet()));
+    TransactionCoordinators coordinators = new TransactionCoordinators(session.getClient());
+    Set<Long> producerIds =
+        transactions.stream()
+            .map(logged -> logged.transaction.producerId())
+            .collect(Collectors.toSet());
+    TransactionCoordinators.States states = coordinators.readStates(producerIds);
     Map<LoggedTransaction, LogBatch> controlBatches = findControlBatches(transactions);
+    Set<LoggedTransaction> hanging = session.getHangingTransactions();
+    if (!hanging.containsAll(selectUnlisted(transactions, states, controlBatches))) {
+      states = coordinators.readCompleteStates(producerIds);
+      controlBatches = findControlBatches(transactions);
+      hanging.addAll(selectUnlisted(transactions, states, controlBatches));
+    }
     Map<PartitionId, Long> requiredOffsets = new HashMap<>();
     for (LoggedTransaction logged : transactions) {
       OpenTransaction open = logged.transaction;
@@ -254,10 +255,8 @@ final class PrefixSet {
           recordCommit(open);
         } else if (commitEpoch == open.producerEpoch()) {
           version1ProducerIds.add(open.producerId());
-        } else if (states.ongoingProducerIds().contains(open.producerId())) {
-          undecided.ongoing.add(logged);
         } else {
-          undecided.unknown.add(logged);
+          undecided.add(logged);
         }
       } else if (isIdentifiedCommit(control, open)) {
         recordCommit(open);
@@ -267,6 +266,18 @@ final class PrefixSet {
     }
     raisePrefixes(requiredOffsets);
     return undecided;
+  }
+
+  private static List<LoggedTransaction> selectUnlisted(
+      Set<LoggedTransaction> transactions,
+      TransactionCoordinators.States states,
+      Map<LoggedTransaction, LogBatch> controlBatches) {
+    return transactions.stream()
+        .filter(
+            logged ->
+                !controlBatches.containsKey(logged)
+                    && !states.listedProducerIds().contains(logged.transaction.producerId()))
+        .toList();
   }
 
   /**

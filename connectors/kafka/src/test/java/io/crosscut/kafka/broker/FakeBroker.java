@@ -1,7 +1,5 @@
 package io.crosscut.kafka.broker;
 
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicLong;
 import io.crosscut.kafka.KafkaConfig;
 import io.crosscut.kafka.cut.PartitionId;
 import io.crosscut.platform.Address;
@@ -16,26 +14,34 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeTransactionsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListTransactionsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -68,6 +74,9 @@ final class FakeBroker implements Closeable {
 
   /** Whether it reports a second partition, which it leads alone. */
   volatile boolean hasNewPartition;
+
+  /** Whether it leads each of 50 partitions of the coordinators' log. It knows no producer. */
+  volatile IntPredicate leadsTransactionLog = _ -> true;
 
   private final int brokerId;
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -178,14 +187,32 @@ final class FakeBroker implements Closeable {
                       new DescribeConfigsResponseData.DescribeConfigsResult()
                           .setResourceName(PARTITION.topic())));
       case FetchRequest request -> fetchHandler.apply(request);
+      case ListTransactionsRequest _ -> new ListTransactionsResponseData();
+      case DescribeTransactionsRequest request ->
+          new DescribeTransactionsResponseData()
+              .setTransactionStates(
+                  request.data().transactionalIds().stream()
+                      .map(this::describeTransaction)
+                      .toList());
       default -> throw new UnsupportedOperationException(header.toString());
     };
+  }
+
+  private DescribeTransactionsResponseData.TransactionState describeTransaction(String id) {
+    Errors error =
+        leadsTransactionLog.test(Utils.abs(id.hashCode()) % 50)
+            ? Errors.TRANSACTIONAL_ID_NOT_FOUND
+            : Errors.NOT_COORDINATOR;
+    return new DescribeTransactionsResponseData.TransactionState()
+        .setTransactionalId(id)
+        .setErrorCode(error.code());
   }
 
   private MetadataResponseData describeView() {
     View current = view;
     MetadataResponseData metadata = new MetadataResponseData().setClusterId("cluster");
-    for (FakeBroker broker : Stream.concat(current.inSync.stream(), otherBrokers.stream()).toList()) {
+    for (FakeBroker broker :
+        Stream.concat(current.inSync.stream(), otherBrokers.stream()).toList()) {
       metadata
           .brokers()
           .add(
