@@ -10,7 +10,12 @@ publishes a leader epoch in its metadata before it acts in it. So if none report
 Brokers that report different ids for a topic fail the call, because their epochs are not comparable.
 
 An eligible leader replica or an unclean election gives a successor outside that set. Waiting for such replicas would stop the cuts while any broker is down, so the bootstrap servers are
-polled every 250 ms without waiting. If the agent reaches only the deposed leader, and that was the only in-sync replica, nothing shows the change.
+polled every 250 ms without waiting.
+
+If the agent reaches only the deposed leader, and that was the only in-sync replica, no answer shows the change. So a leader whose in-sync replicas are no majority must also show that it receives the controller's log:
+the offset in its ApiVersions response must have grown within 1.5 s (`ControllerContacts`). A controller appends a record every 500 ms, and replaces a leader only after `broker.session.timeout.ms`.
+Cuts now stop if the controllers are down while half of a partition's replicas are out of sync, which no agent can tell from this case. A new session in that state waits up to 500 ms.
+It assumes that a broker which receives the log is not far behind in it. A majority that is cut off together with the agent can still be replaced by an unclean election, or by a replica that has just rejoined.
 
 | Alternative | Why not |
 |---|---|
@@ -20,7 +25,7 @@ polled every 250 ms without waiting. If the agent reaches only the deposed leade
 
 **Cost.** One concurrent request for each in-sync follower that leads nothing. If such a follower fails, cuts wait until it is fenced, as writes with `acks=all` do.
 
-**Test.** `LeaderChangeTest`, on scripted brokers.
+**Test.** `LeaderChangeTest`, on scripted brokers. `repro/kafka-topics/isolated_sole_replica_looks_fresh.py` has the sole replica on real ones.
 
 ## Two races whose fixes had no test
 

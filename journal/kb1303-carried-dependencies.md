@@ -35,3 +35,5 @@ A transaction with offsets takes one more record and flush. For 60 s, a position
 
 **What remains.** A dependency beyond the limits in docs/reference/dependency-token.md is still dropped. So is one that reaches a reader through a database or bucket that is not backed up, or through an unlisted
 topic whose earlier record in another partition had it. The write then counts as untracked, as before.
+
+No bounded token can close that. A wrapper cannot tell which writes are backed up, and a store that is not backed up has no agent that could read its tokens. `UntrackedDependencyTest` has the expected failure, with 1,000 positions.

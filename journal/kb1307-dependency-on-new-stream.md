@@ -14,4 +14,7 @@ Only a dependency that is still without an owner counts as untracked. A dependen
 **Tests.** `ClosureScenarioTest.includesDependenciesOnAStreamThatTheProposalLacks`, `KafkaSourceTest.partitionThatFollowsTheProposalIsListedAndIncluded`, and `ClosureRoundsTest.dependencyWithoutAnOwnerIsRoutedAfterAllSourcesListTheirStreams`.
 
 **Cost.** While applications use streams that are not backed up, a closure has one more round, with a metadata request for each Kafka source.
-A broker whose metadata still lacks the partition gives the former result, an untracked write.
+
+**A partition that only its own replicas know.** That request at first went only to the brokers of known partitions, whose metadata can lag. It now goes to every unfenced broker, because a leader knows a partition before it
+acknowledges a record (`LeaderChangeTest.partitionThatOnlyItsOwnLeaderKnowsIsListed`). A broker without a known partition that does not answer delays one closure a minute by up to 2 s, and fails none.
+If all replicas of the new partition are such brokers, the write still counts as untracked.

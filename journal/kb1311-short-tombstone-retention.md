@@ -10,3 +10,6 @@ counts the records before the last one again, and fails only if their number has
 **Cost.** Such a partition is read up to twice. A seeding still starts again if the cleaner or the retention removes any of those records during a read that outlasts the setting.
 
 **Test.** `CompactedSeedingTest`. It replaces `KafkaSourceTest.seedingThatCanMissATombstoneFails`, which required the failure for an empty topic; the new test lets a real cleaner remove the tombstone during the read.
+
+**Not built.** The second read could list the records that are gone, so that a restore drops them instead. It must keep the tombstones, and cannot tell a committed one from an aborted one whose abort record it has missed.
+`seedingThatTheCleanerOvertakesEnds` is the expected failure.

@@ -23,3 +23,14 @@ It is counted and not flagged: the log has no evidence that anything was lost, a
 or whose timestamps are those of old events, counts as untracked for up to 5 minutes.
 
 **What remains.** The 5 s still apply to a wrapper of an earlier release, to a context's topics beyond 64, and to a record that a consumer has buffered for over 5 minutes or whose timestamp is in the future.
+
+## Why it is not flagged
+
+A producer learns only an offset. Take two runs in which its send starts before two elections and is acknowledged with offset 5. In one, the old leader has acknowledged it and lost it, and another producer has written offset 5.
+In the other, the send was retried on the new leader. The tokens are equal, and so are the logs if the records are. A flag for both would be a false loss after every restart of a single broker.
+A fingerprint of each record would differ, but a closure could not merge those, and a token would grow with every send.
+
+For a consumer, a fix is left to try: its record has the leader epoch, which OffsetsForLeaderEpoch can check exactly. That would also end KB2563, because such a position needs no time. It was not built: a context that never writes
+would gain a position for each partition and election, unless the wrappers also learn to drop those that a later record has confirmed. Letting an exported time expire is no fix, because it hides a real loss.
+
+`UntrackedDependencyTest` has the expected failures of both.

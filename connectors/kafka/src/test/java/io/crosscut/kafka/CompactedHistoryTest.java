@@ -1,7 +1,5 @@
 package io.crosscut.kafka;
 
-import java.util.Objects;
-import java.util.UUID;
 import static io.crosscut.kafka.KafkaClients.changeSetting;
 import static io.crosscut.kafka.KafkaClients.createProducer;
 import static io.crosscut.kafka.KafkaClients.createTopic;
@@ -20,6 +18,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;

@@ -7,9 +7,11 @@ import static io.crosscut.kafka.KafkaClients.readRecords;
 import static io.crosscut.kafka.KafkaClients.waitUntil;
 import static io.crosscut.kafka.restore.CutContents.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.SourceSnapshot;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.servers.kafka.KafkaCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -80,28 +82,41 @@ class CompactedSeedingTest {
 
   @Test
   void seedingThatHasARecordAndMissesItsTombstoneFails() throws Exception {
+    try (SourceSnapshot snapshot = compactDuringSnapshot()) {
+      assertThatThrownBy(() -> backup.readSnapshot(snapshot))
+          .hasMessageContaining("delete.retention.ms of 0");
+    }
+  }
+
+  @Test
+  @KnownBug(ids = "KB1311", failure = "was compacted during its seeding")
+  void seedingThatTheCleanerOvertakesEnds() throws Exception {
+    try (SourceSnapshot snapshot = compactDuringSnapshot()) {
+      assertThatCode(() -> backup.readSnapshot(snapshot)).doesNotThrowAnyException();
+    }
+  }
+
+  /** Returns a snapshot that has read a record, whose tombstone the cleaner has since removed. */
+  private SourceSnapshot compactDuringSnapshot() throws Exception {
     sendRecord("closed", DELETED_VALUE);
     sendRecord("first", LARGE_VALUE);
     sendRecord("second", LARGE_VALUE);
     sendRecord("closed", null);
     sendRecord("third", "3");
-    try (SourceSnapshot snapshot = backup.callSource(backup.getSource()::openSnapshot)) {
-      AtomicBoolean hasRecord = new AtomicBoolean();
-      while (!hasRecord.get()) {
-        assertThat(
-                snapshot.readRecords(
-                    1,
-                    (_, bytes, offset, length) ->
-                        hasRecord.set(
-                            new String(bytes, offset, length, StandardCharsets.ISO_8859_1)
-                                .contains(DELETED_VALUE))))
-            .isFalse();
-      }
-      compactTombstone();
-
-      assertThatThrownBy(() -> backup.readSnapshot(snapshot))
-          .hasMessageContaining("delete.retention.ms of 0");
+    SourceSnapshot snapshot = backup.callSource(backup.getSource()::openSnapshot);
+    AtomicBoolean hasRecord = new AtomicBoolean();
+    while (!hasRecord.get()) {
+      assertThat(
+              snapshot.readRecords(
+                  1,
+                  (_, bytes, offset, length) ->
+                      hasRecord.set(
+                          new String(bytes, offset, length, StandardCharsets.ISO_8859_1)
+                              .contains(DELETED_VALUE))))
+          .isFalse();
     }
+    compactTombstone();
+    return snapshot;
   }
 
   private void sendRecord(String key, String value) throws Exception {

@@ -1,6 +1,5 @@
 package io.crosscut.kafka;
 
-import io.crosscut.kafka.cut.TopicHistory;
 import static io.crosscut.kafka.KafkaClients.changeSetting;
 import static io.crosscut.kafka.KafkaClients.commitOffset;
 import static io.crosscut.kafka.KafkaClients.createProducer;
@@ -39,6 +38,7 @@ import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.cut.LeaderHistory;
 import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.cut.PartitionId;
+import io.crosscut.kafka.cut.TopicHistory;
 import io.crosscut.kafka.source.KafkaSource;
 import io.crosscut.kafkaclient.KafkaDependencies;
 import io.crosscut.kafkaclient.TrackedConsumer;

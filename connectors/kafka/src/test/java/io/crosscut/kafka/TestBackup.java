@@ -1,10 +1,6 @@
 package io.crosscut.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.crosscut.connector.source.UploadListing;
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.ByteBuffer;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.crosscut.connector.external.CutClosure;
@@ -18,6 +14,7 @@ import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.connector.source.SourceCursor;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTopology;
+import io.crosscut.connector.source.UploadListing;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.kafka.restore.KafkaRestore;
 import io.crosscut.kafka.source.KafkaSource;
@@ -29,13 +26,16 @@ import io.crosscut.servers.kafka.KafkaCluster;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Calls a source as an agent does, and applies its records to a restore's staging store. */
 public final class TestBackup implements StagedSource, Closeable {

@@ -1,8 +1,5 @@
 package io.crosscut.kafka.broker;
 
-import org.apache.kafka.common.requests.ApiVersionsResponse;
-import org.apache.kafka.common.requests.ApiVersionsRequest;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.kafka.KafkaConfig;
@@ -18,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +36,8 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -203,7 +203,8 @@ public final class ClusterClient implements Closeable {
     return new MetadataRequest.Builder(List.copyOf(topics), /* allowAutoTopicCreation= */ false);
   }
 
-  private PendingMetadata startRefresh(MetadataRequest.Builder request, ClusterLayout known, Set<Node> requiredBrokers)
+  private PendingMetadata startRefresh(
+      MetadataRequest.Builder request, ClusterLayout known, Set<Node> requiredBrokers)
       throws IOException {
     Set<Node> brokers = new HashSet<>(requiredBrokers);
     // An eligible leader replica (KIP-966) or an unclean election can give another successor.

@@ -1,11 +1,10 @@
 package io.crosscut.kafka.cut;
 
-import io.crosscut.connector.source.BlobReference;
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.kafka.cut.CutState.GroupOffset;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +118,8 @@ public final class CutCodec {
     ByteReader input = new ByteReader(bytes, 0, bytes.length);
     byte version = input.readByte();
     if (version == VERSION_COMPRESSED || version == VERSION_WITH_PARTS) {
-      return new Decoder(VERSION_COMPRESSED, readColumn(input), readColumn(input), readColumn(input))
+      return new Decoder(
+              VERSION_COMPRESSED, readColumn(input), readColumn(input), readColumn(input))
           .readState();
     }
     if (version != VERSION && version != VERSION_WITHOUT_LEADERS) {
@@ -384,7 +385,8 @@ public final class CutCodec {
     }
 
     private CompactedPrefixes.Prefix readCompactedPrefix() throws CorruptDataException {
-      return new CompactedPrefixes.Prefix(input.readLong(), input.readVarInt(), input.readVarLong());
+      return new CompactedPrefixes.Prefix(
+          input.readLong(), input.readVarInt(), input.readVarLong());
     }
 
     private TopicHistory readHistory() throws CorruptDataException {

@@ -1,12 +1,12 @@
 package io.crosscut.kafka.cut;
 
-import java.util.Map;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.RecordSink;
 import io.crosscut.platform.codec.ByteWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
 
 /**
  * Maps a cut to the backup's records. An entry of a partition's stream is one record batch as the
@@ -52,7 +52,9 @@ public final class CutRecords {
   private void deleteDroppedParts(
       RecordSink sink, int streamIndex, CompactedPrefixes.Prefix prefix, CompactedPrefixes end)
       throws IOException {
-    for (int index = end.countParts(streamIndex, prefix.id()); index < prefix.partCount(); index++) {
+    for (int index = end.countParts(streamIndex, prefix.id());
+        index < prefix.partCount();
+        index++) {
       record.clear();
       mutations.delete(prefix.encodeKey(index));
       sendRecord(sink, streamIndex);

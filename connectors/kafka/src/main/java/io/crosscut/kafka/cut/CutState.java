@@ -1,10 +1,11 @@
 package io.crosscut.kafka.cut;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Set;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;

@@ -1,8 +1,8 @@
 package io.crosscut.kafka.cut;
 
-import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.audit.ChangeCollector;
 import io.crosscut.connector.audit.StrandedWrite.Operation;
+import io.crosscut.connector.source.BlobReference;
 import io.crosscut.kafka.broker.LogBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;

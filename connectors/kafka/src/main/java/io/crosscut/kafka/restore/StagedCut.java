@@ -1,26 +1,26 @@
 package io.crosscut.kafka.restore;
 
-import io.crosscut.platform.codec.ByteReader;
-import io.crosscut.connector.source.RecordSink;
-import io.crosscut.kafka.cut.CompactedPrefixes;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import io.crosscut.connector.restore.StagedSource;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationVisitor;
+import io.crosscut.connector.source.RecordSink;
 import io.crosscut.kafka.broker.LogBatch;
+import io.crosscut.kafka.cut.CompactedPrefixes;
 import io.crosscut.kafka.cut.CutCodec;
 import io.crosscut.kafka.cut.CutRecords;
 import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.cut.OpenTransaction;
+import io.crosscut.platform.codec.ByteReader;
 import io.crosscut.platform.codec.CorruptDataException;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 

@@ -152,7 +152,9 @@ class ClosureRequestsTest {
 
   /** The settings and the metadata offset are read once a second, so those are ignored. */
   private boolean recordRequest(ApiKeys key) {
-    return key != ApiKeys.DESCRIBE_CONFIGS && key != ApiKeys.API_VERSIONS && leaderRequests.add(key);
+    return key != ApiKeys.DESCRIBE_CONFIGS
+        && key != ApiKeys.API_VERSIONS
+        && leaderRequests.add(key);
   }
 
   private Marker proposeMarker() throws IOException {

@@ -1,6 +1,5 @@
 package io.crosscut.kafka.broker;
 
-import io.crosscut.kafka.source.KafkaSource;
 import static io.crosscut.kafka.KafkaClients.callBrokers;
 import static io.crosscut.kafka.KafkaClients.waitUntil;
 import static io.crosscut.kafka.broker.FakeBroker.PARTITION;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.kafka.broker.ClusterClient.OffsetKind;
 import io.crosscut.kafka.cut.LogPrefix;
+import io.crosscut.kafka.source.KafkaSource;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

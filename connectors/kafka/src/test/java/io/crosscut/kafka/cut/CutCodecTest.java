@@ -1,9 +1,11 @@
 package io.crosscut.kafka.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.Marker;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.CorruptDataException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -124,6 +126,12 @@ class CutCodecTest {
   void limitAppliesBeforeCompression() {
     assertThatThrownBy(() -> CutCodec.encodeState(createLargeState(3000)))
         .hasMessageContaining("delete unused consumer groups");
+  }
+
+  @Test
+  @KnownBug(ids = "KB1029", failure = "delete unused consumer groups")
+  void stateOf3000GroupsFitsIntoAMarker() {
+    assertThatCode(() -> CutCodec.encodeState(createLargeState(3000))).doesNotThrowAnyException();
   }
 
   @Test
