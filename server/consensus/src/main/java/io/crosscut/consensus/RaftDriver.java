@@ -14,14 +14,21 @@ import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.util.ArrayRingbuffer;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftNodeReport;
+import io.microraft.report.RaftNodeReport.RaftNodeReportReason;
 import io.microraft.transport.Transport;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -38,6 +45,8 @@ final class RaftDriver {
 
   /** The log is on the heap, and MicroRaft bounds only the number of its entries. */
   private static final long MAX_BYTES_BETWEEN_SNAPSHOTS = 32 << 20;
+
+  private static final VarHandle LOG_BUFFER = findLogBuffer();
 
   private final GroupConfig config;
   private final RaftStorage storage;
@@ -86,10 +95,47 @@ final class RaftDriver {
                 .setExecutor(executor)
                 .setTransport(new BodyTransport())
                 .setClock(timing)
+                .setRaftNodeReportListener(this::trimLogAfterSnapshot)
                 // RaftTiming adds a much larger jitter.
                 .setRandom(new Random(0))
                 .build();
     node.start();
+  }
+
+  private static VarHandle findLogBuffer() {
+    try {
+      return MethodHandles.privateLookupIn(RaftLog.class, MethodHandles.lookup())
+          .findVarHandle(RaftLog.class, "log", ArrayRingbuffer.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("MicroRaft's RaftLog has no ArrayRingbuffer named 'log'", e);
+    }
+  }
+
+  /**
+   * MicroRaft retains a fixed number of entries before a snapshot, whatever their size. If the log
+   * starts after the first of them, it moves the start backwards, over slots without an entry. It
+   * reports the snapshot before it reads the log again.
+   */
+  private void trimLogAfterSnapshot(RaftNodeReport report) {
+    if (report.getReason() != RaftNodeReportReason.TAKE_SNAPSHOT) {
+      return;
+    }
+    RaftLog log = node.state().log();
+    ArrayRingbuffer<?> buffer = (ArrayRingbuffer<?>) LOG_BUFFER.get(log);
+    long retainedBytes = 0;
+    // The entry of log index i has sequence i - 1.
+    long headSequence = log.snapshotIndex();
+    while (headSequence > buffer.headSequence()
+        && retainedBytes < MAX_BYTES_BETWEEN_SNAPSHOTS
+        && buffer.read(headSequence - 1) instanceof LogEntry entry
+        && entry.getIndex() == headSequence) {
+      retainedBytes += RaftModels.toEntry(entry).content().length;
+      headSequence--;
+    }
+    for (long sequence = buffer.headSequence(); sequence < headSequence; sequence++) {
+      buffer.set(sequence, null);
+    }
+    buffer.setHeadSequence(headSequence);
   }
 
   /** Cancels the node's timers and deferred tasks, so that it never uses the storage again. */
@@ -286,7 +332,13 @@ final class RaftDriver {
     public void schedule(Runnable task, long delay, TimeUnit unit) {
       // Members retry a tied vote in a fixed order, so that it does not tie again.
       int multiplier = task instanceof LeaderElectionTimeoutTask ? config.getMemberIndex() + 1 : 1;
-      thread.schedule(multiplier * timing.toDelayNanos(unit.toMillis(delay)), () -> execute(task));
+      runWhenDue(timing.createTimer(unit.toMillis(delay), multiplier), task);
+    }
+
+    private void runWhenDue(RaftTiming.Timer timer, Runnable task) {
+      thread.schedule(
+          timer.startNextWait(),
+          () -> execute(timer.isDue() ? task : () -> runWhenDue(timer, task)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crosscut.consensus;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.platform.Clock;
@@ -37,6 +38,46 @@ final class RaftTiming extends java.time.Clock {
 
   private static final long MAX_LATENCY_NANOS = SECONDS.toNanos(2);
 
+  /** The interval at which a longer timer follows the latency. */
+  private static final long TIMER_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  /**
+   * A delay that shrinks with the latency, so that an election after an overload does not wait for
+   * a timeout from during it.
+   */
+  final class Timer {
+    private final long delayRaftMillis;
+    private final long initialDelayNanos;
+    private final long initialBaseNanos;
+    private long waitedNanos;
+
+    private Timer(long delayRaftMillis, long initialDelayNanos) {
+      this.delayRaftMillis = delayRaftMillis;
+      this.initialDelayNanos = initialDelayNanos;
+      initialBaseNanos = toDelayNanos(delayRaftMillis);
+    }
+
+    /** Returns the nanoseconds until the next call of {@link #isDue}. */
+    long startNextWait() {
+      long maxWaitNanos =
+          Math.max(TIMER_CHECK_INTERVAL_NANOS, delayRaftMillis * minNanosPerRaftMilli);
+      long waitNanos = Math.min(getDelayNanos() - waitedNanos, maxWaitNanos);
+      waitedNanos += waitNanos;
+      return waitNanos;
+    }
+
+    boolean isDue() {
+      return waitedNanos >= getDelayNanos();
+    }
+
+    private long getDelayNanos() {
+      long baseNanos = toDelayNanos(delayRaftMillis);
+      return baseNanos >= initialBaseNanos
+          ? initialDelayNanos
+          : (long) ((double) initialDelayNanos * baseNanos / initialBaseNanos);
+    }
+  }
+
   private final Clock clock;
   private final RandomGenerator random;
   private final long minNanosPerRaftMilli;
@@ -73,12 +114,17 @@ final class RaftTiming extends java.time.Clock {
   /**
    * Adds up to 50% of jitter, so that members rarely time out together. MicroRaft's own is 2.5 ms.
    */
-  long toDelayNanos(long delayRaftMillis) {
+  Timer createTimer(long delayRaftMillis, int multiplier) {
+    long delayNanos = toDelayNanos(delayRaftMillis);
+    return new Timer(
+        delayRaftMillis, multiplier * (delayNanos + random.nextLong(delayNanos / 2 + 1)));
+  }
+
+  private long toDelayNanos(long delayRaftMillis) {
     long delayNanos = delayRaftMillis * minNanosPerRaftMilli;
-    if (delayRaftMillis >= ELECTION_TIMEOUT_RAFT_MILLIS) {
-      delayNanos = Math.max(delayNanos, minTimeoutNanos);
-    }
-    return delayNanos + random.nextLong(delayNanos / 2 + 1);
+    return delayRaftMillis >= ELECTION_TIMEOUT_RAFT_MILLIS
+        ? Math.max(delayNanos, minTimeoutNanos)
+        : delayNanos;
   }
 
   /**

@@ -53,6 +53,37 @@ class GroupMemberTest {
     return group.getNode(leader).status.equals(status);
   }
 
+  /** The members measure a lower latency after at most 4 s. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void repeatsAFailedElectionSoonAfterTheDisksHaveBecomeFast(long seed) {
+    SimulatedGroup group = new SimulatedGroup(seed, 1000);
+    group.runUntilConverged();
+    for (int latencyMs = 20; latencyMs < 1000; latencyMs = latencyMs * 3 / 2) {
+      setSyncLatency(group, Duration.ofMillis(latencyMs));
+      group.simulation.runFor(Duration.ofSeconds(5));
+    }
+    String leader = group.runUntilConverged();
+    List<String> followers = SimulatedGroup.listPeers(leader);
+    SimulatedNetwork network = group.simulation.getNetwork();
+    setSyncLatency(group, Duration.ofMillis(1));
+    // The followers' first pre-votes are lost.
+    network.partition(followers.subList(0, 1), followers.subList(1, 2));
+    network.resetConnections(followers, followers);
+    group.getNode(leader).process.kill();
+    group.simulation.runFor(Duration.ofSeconds(3));
+    network.healAll();
+
+    group.simulation.runUntil(
+        "a follower is elected",
+        () -> followers.stream().anyMatch(name -> group.getNode(name).status.isLeader()),
+        Duration.ofSeconds(5));
+  }
+
+  private static void setSyncLatency(SimulatedGroup group, Duration latency) {
+    NAMES.forEach(name -> group.simulation.getHost(name).getDisk().setSyncLatency(latency));
+  }
+
   @Test
   void boundsTheLogOnDisk() {
     SimulatedGroup group = new SimulatedGroup(1, 1000);

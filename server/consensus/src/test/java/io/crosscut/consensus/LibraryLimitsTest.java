@@ -135,6 +135,58 @@ class LibraryLimitsTest {
     group.runUntilConverged();
   }
 
+  /** The second snapshot follows the restored one by fewer entries than MicroRaft retains. */
+  @Test
+  void restartedLeaderUpdatesAFollowerThatLacksItsFirstSnapshot() {
+    SimulatedGroup group = new SimulatedGroup(1, 2048);
+    String follower = SimulatedGroup.listPeers(group.runUntilConverged()).getFirst();
+    List<String> others = SimulatedGroup.listPeers(follower);
+    group.simulation.runFor(Duration.ofMillis(500));
+    group.simulation.getNetwork().partition(List.of(follower), NAMES);
+    commitLargeCommands(group, others);
+    others.forEach(name -> group.getNode(name).process.kill());
+    others.forEach(group::startNode);
+    String leader = commitLargeCommands(group, others);
+
+    others.stream()
+        .filter(name -> !name.equals(leader))
+        .forEach(name -> group.getNode(name).process.kill());
+    group.simulation.getNetwork().resetConnections(List.of(follower), NAMES);
+    group.simulation.getNetwork().healAll();
+    group.runUntilConverged();
+  }
+
+  /** Causes one snapshot by size, and returns the leader among {@code names}. */
+  private static String commitLargeCommands(SimulatedGroup group, List<String> names) {
+    group.simulation.runUntil(
+        "a leader is elected",
+        () -> names.stream().anyMatch(name -> group.getNode(name).status.isLeader()),
+        TIMEOUT);
+    String name =
+        names.stream()
+            .filter(other -> group.getNode(other).status.isLeader())
+            .findAny()
+            .orElseThrow();
+    SimulatedGroup.Node leader = group.getNode(name);
+    for (int index = 0; index < 9; index++) {
+      long expectedCount = group.countCommitted(SimulatedGroup.LARGE_COMMAND) + 1;
+      leader
+          .process
+          .getPlatform()
+          .loop()
+          .execute(
+              () ->
+                  leader.member.propose(
+                      leader.status.term(), new byte[GroupMember.MAX_COMMAND_BYTES]));
+      group.simulation.runUntil(
+          "the proposal is committed",
+          () -> group.countCommitted(SimulatedGroup.LARGE_COMMAND) == expectedCount,
+          TIMEOUT);
+    }
+    group.simulation.runFor(Duration.ofMillis(100));
+    return name;
+  }
+
   /** Visiting each skipped index would take days. */
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
