@@ -1,5 +1,7 @@
 package io.crosscut.postgres;
 
+import java.nio.file.NoSuchFileException;
+import java.util.stream.Collectors;
 import io.crosscut.connector.Connector;
 import io.crosscut.connector.audit.RecoverySupport;
 import io.crosscut.connector.config.ClusterView;
@@ -132,9 +134,23 @@ public final class PostgresConnector
         .filter(directory -> Files.exists(directory.resolve("PG_VERSION")))
         .map(
             directory ->
-                "Give %1$s to PostgreSQL's user, who starts it with: pg_ctl start --pgdata %1$s"
-                    .formatted(OutputPaths.quoteForShell(directory)))
+                "Give %1$s to PostgreSQL's user, who starts it with: pg_ctl start --pgdata %1$s%2$s"
+                    .formatted(OutputPaths.quoteForShell(directory), formatOmissions(directory)))
         .toList();
+  }
+
+  private static String formatOmissions(Path dataDirectory) {
+    Path file = dataDirectory.resolve(PostgresRestoreTarget.OMISSIONS_FILE);
+    try {
+      return Files.readAllLines(file).stream()
+          .map(line -> "\n  " + line)
+          .collect(Collectors.joining());
+    } catch (NoSuchFileException _) {
+      // An earlier release has restored this directory.
+      return "";
+    } catch (IOException e) {
+      return "\n  Cannot read " + file + ", which lists what the copy lacks: " + e;
+    }
   }
 
   /** The copy has production's roles, so the same role and password can back it up in turn. */

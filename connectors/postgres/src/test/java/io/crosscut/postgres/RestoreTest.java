@@ -197,6 +197,8 @@ class RestoreTest {
         "CREATE UNLOGGED SEQUENCE payment_id",
         "CREATE UNLOGGED TABLE staging (id serial)",
         "SELECT setval('staging_id_seq', 7, false)",
+        "CREATE UNLOGGED SEQUENCE unused_id",
+        "SELECT setval('unused_id', 7, false)",
         "CREATE DATABASE other");
     PGSimpleDataSource other = server.createDataSource(PostgresServer.SUPERUSER);
     other.setDatabaseName("other");
@@ -211,6 +213,7 @@ class RestoreTest {
     Marker extended;
     try (TrackedClient migration = new TrackedClient(server);
         TrackedClient client = new TrackedClient(server)) {
+      server.executeSql("INSERT INTO payment SELECT -nextval('staging_id_seq')");
       migration.executeSql("BEGIN", "DROP TABLE staging");
       Marker proposal = backup.proposeMarker();
       PositionDependency commit =
@@ -224,7 +227,10 @@ class RestoreTest {
 
     try (PostgresServer copy = backup.startCopy(extended)) {
       assertThat(copy.queryValue("SELECT nextval('payment_id')")).isEqualTo("101");
-      assertThat(copy.queryValue("SELECT nextval('staging_id_seq')")).isEqualTo("7");
+      // The last read preceded the value 7, so the locked sequence skips half of its range.
+      assertThat(copy.queryValue("SELECT nextval('staging_id_seq')"))
+          .isEqualTo(Integer.toString(7 + (Integer.MAX_VALUE - 7) / 2 + 1));
+      assertThat(copy.queryValue("SELECT nextval('unused_id')")).isEqualTo("7");
       PGSimpleDataSource otherCopy = copy.createDataSource(PostgresServer.SUPERUSER);
       otherCopy.setDatabaseName("other");
       try (Connection connection = otherCopy.getConnection();
@@ -241,7 +247,7 @@ class RestoreTest {
     backup.seedSource();
     server.executeSql("CREATE UNLOGGED SEQUENCE payment_id", "SELECT setval('payment_id', 100)");
 
-    server.waitUntil(() -> !WalPosition.decodeMarker(backup.saveCut()).sequences().isEmpty());
+    backup.saveCut();
 
     try (PostgresServer copy = backup.startCopy(backup.lastMarker)) {
       assertThat(copy.queryValue("SELECT nextval('payment_id')")).isEqualTo("101");
@@ -259,9 +265,12 @@ class RestoreTest {
       server.executeSql("INSERT INTO payment VALUES (nextval('payment_id'))");
       Marker cut = backup.saveCut();
 
-      assertThat(WalPosition.decodeMarker(cut).sequences()).isEmpty();
       try (PostgresServer copy = backup.startCopy(cut)) {
         assertThat(copy.queryValue("SELECT array_agg(id) FROM payment")).isEqualTo("{1}");
+        assertThat(Integer.parseInt(copy.queryValue("SELECT nextval('payment_id')")))
+            .isGreaterThan(1);
+        assertThat(describeCopy(copy))
+            .contains(copy.queryValue("SELECT pg_relation_filepath('payment_id')"));
       }
     } finally {
       server.executeSql("GRANT pg_read_all_data TO " + PostgresCluster.BACKUP_USER);
@@ -310,6 +319,7 @@ class RestoreTest {
     try (PostgresServer copy = backup.startCopy(cut)) {
       assertThat(copy.queryValue("SHOW archive_mode")).isEqualTo("off");
       assertThat(copy.queryValue("SELECT count(*) FROM cache")).isEqualTo("0");
+      assertThat(describeCopy(copy)).contains("unlogged tables are empty");
       assertThat(copy.queryValue("SELECT array_agg(id) FROM payment")).isEqualTo("{1}");
       assertThat(copy.queryValue("SELECT gid FROM pg_prepared_xacts")).isEqualTo("in doubt");
       copy.executeSql("COMMIT PREPARED 'in doubt'", "INSERT INTO payment VALUES (3)");
@@ -521,6 +531,12 @@ class RestoreTest {
       Thread.sleep(50);
     }
     return backup.lastMarker;
+  }
+
+  private static String describeCopy(PostgresServer copy) {
+    return new PostgresConnector()
+        .describeManualStarts(copy.getDataDirectory().getParent())
+        .getFirst();
   }
 
   private static BaseState decodeBases(Marker marker) {

@@ -89,6 +89,61 @@ class SequenceReaderTest {
     }
   }
 
+  /** KB2561 and KB2565. A read that waited for the lock would leave a session behind. */
+  @Test
+  void databaseThatRefusesOrBlocksASessionGetsAnEstimateUntilItIsReadable() throws Exception {
+    try (PostgresCluster cluster = PostgresCluster.startServer(directory)) {
+      PostgresServer server = cluster.getPrimary();
+      server.executeSql("CREATE DATABASE other");
+      PGSimpleDataSource other = server.createDataSource(PostgresServer.SUPERUSER);
+      other.setDatabaseName("other");
+      PostgresConfig config = TestBackup.createConfig(cluster, directory, 60_000);
+      try (SqlConnection primary =
+              ServerConnections.openSqlConnection(config, cluster.listAddresses().getFirst());
+          SequenceReader reader = new SequenceReader(() -> config, clock)) {
+        try (Connection connection = other.getConnection();
+            Statement statement = connection.createStatement()) {
+          statement.execute("CREATE UNLOGGED SEQUENCE payment_id");
+          sequences = reader.readAllSequences(primary);
+          reader.close();
+          statement.execute("ALTER DATABASE other CONNECTION LIMIT 0");
+          statement.execute("SELECT setval('payment_id', 100)");
+        }
+        readAfterInterval(reader, primary);
+        assertThat(sequences).map(UnloggedSequence::lastValue).containsExactly(1 + (1L << 30));
+
+        server.executeSql("ALTER DATABASE other CONNECTION LIMIT -1");
+        try (Connection connection =
+                server.createDataSource(PostgresServer.SUPERUSER).getConnection();
+            Statement statement = connection.createStatement()) {
+          statement.execute("BEGIN; ALTER DATABASE other RENAME TO renamed");
+          readAfterInterval(reader, primary);
+          assertThat(sequences).map(UnloggedSequence::lastValue).containsExactly(1 + (1L << 30));
+          assertThat(server.queryValue("SELECT count(*) FROM pg_locks WHERE NOT granted"))
+              .isEqualTo("0");
+          statement.execute("ROLLBACK");
+        }
+        readAfterInterval(reader, primary);
+        assertThat(sequences).map(UnloggedSequence::lastValue).containsExactly(100L);
+      }
+    }
+  }
+
+  @Test
+  void lineWithoutAFallbackKeepsItsEncoding() throws IOException {
+    String text = "base/5/1 8192 7 false\nbase/5/2 8192 7 true 9\nbase/5/3 8192 9 true estimated\n";
+
+    assertThat(UnloggedSequence.encodeText(UnloggedSequence.decodeText(text))).isEqualTo(text);
+  }
+
+  @Test
+  void fallbackStaysWithinTheLimit() {
+    assertThat(UnloggedSequence.computeFallbackValue(Long.MIN_VALUE, 1L << 62, Long.MAX_VALUE))
+        .isEqualTo(Long.MIN_VALUE / 2);
+    assertThat(UnloggedSequence.computeFallbackValue(-1, -3, -14)).isEqualTo(-7);
+    assertThat(UnloggedSequence.computeFallbackValue(5, 1, 5)).isEqualTo(5);
+  }
+
   private void readAfterInterval(SequenceReader reader, SqlConnection primary) throws IOException {
     clock.nowNanos += Duration.ofSeconds(3).toNanos();
     sequences = reader.readSequences(primary, sequences);

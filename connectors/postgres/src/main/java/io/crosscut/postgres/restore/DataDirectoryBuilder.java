@@ -1,5 +1,6 @@
 package io.crosscut.postgres.restore;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.connector.source.RebuildOrigin;
@@ -68,6 +69,7 @@ final class DataDirectoryBuilder {
       writeFile(PostgresRebuild.SETTINGS_FILE, PostgresRebuild.formatSetting(origin));
     }
     writeSequences();
+    writeOmissions(wal);
     linkTablespaces(dataDirectory);
     moveSegments(wal, history);
     restrictAccess();
@@ -142,7 +144,8 @@ final class DataDirectoryBuilder {
 
   /**
    * The recovery resets the unlogged sequences, then runs {@code recovery_end_command}, and only
-   * then accepts connections. A sequence without an initial fork was created after the cut.
+   * then accepts connections. A file without a sequence's initial fork was created after the
+   * cut, or dropped before it.
    */
   private void writeSequences() throws IOException {
     disk.deleteRecursively(files.resolve(SEQUENCE_DIRECTORY));
@@ -152,10 +155,40 @@ final class DataDirectoryBuilder {
       String pageFile = SEQUENCE_DIRECTORY + "/" + sequence.path().replace('/', '-');
       AtomicFiles.replace(disk, files.resolve(pageFile), SequencePage.encodePage(sequence));
       script.append(
-          "[ ! -f %1$s_init ] || dd if=%2$s of=%1$s conv=notrunc,fsync status=none\n"
-              .formatted(sequence.path(), pageFile));
+          """
+          [ ! -f %1$s_init ] || [ "$(od -An -tx4 -j%3$d -N4 %1$s_init)" != ' %4$08x' ] ||
+            dd if=%2$s of=%1$s conv=notrunc,fsync status=none
+          """
+              .formatted(
+                  sequence.path(),
+                  pageFile,
+                  sequence.pageBytes() - SequencePage.SPECIAL_BYTES,
+                  SequencePage.SEQUENCE_MAGIC));
     }
     writeFile(SEQUENCE_DIRECTORY + "/install.sh", script.toString());
+  }
+
+  /** Only the running server knows the names of the relations. */
+  private void writeOmissions(RestoredWal wal) throws IOException {
+    List<String> lines = new ArrayList<>();
+    lines.add("It has default settings instead of postgresql.conf, and no replication slot.");
+    boolean hasUnloggedFile;
+    try (Stream<Path> paths = Files.walk(files)) {
+      hasUnloggedFile = paths.anyMatch(path -> path.toString().matches(".*/\\d+/\\d+_init"));
+    }
+    if (hasUnloggedFile || wal.createsUnloggedFile()) {
+      lines.add(
+          "Its unlogged tables are empty. List them in each database with:"
+              + " SELECT oid::regclass FROM pg_class WHERE relpersistence = 'u' AND relkind = 'r'");
+    }
+    for (UnloggedSequence sequence : backup.listSequences()) {
+      if (sequence.isEstimated()) {
+        lines.add(
+            "The unlogged sequence with pg_relation_filepath %s could not be read, and skips to %d."
+                .formatted(sequence.path(), sequence.lastValue()));
+      }
+    }
+    writeFile(PostgresRestoreTarget.OMISSIONS_FILE, String.join("\n", lines) + "\n");
   }
 
   /** The links are absolute, because a base backup of the copy misreads relative ones. */

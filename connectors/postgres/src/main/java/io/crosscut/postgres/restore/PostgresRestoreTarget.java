@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Restores each source into {@code NAME.postgres-partial}, which becomes data directory NAME. */
 public final class PostgresRestoreTarget implements RestoreTarget {
+  /** A file of the data directory, with a line for each state that the copy lacks. */
+  public static final String OMISSIONS_FILE = "crosscut-omissions.txt";
+
   private static final String PARTIAL_SUFFIX = ".postgres-partial";
   private static final String DELETED_SUFFIX = ".postgres-deleted";
 

@@ -1,5 +1,6 @@
 package io.crosscut.postgres.restore;
 
+import io.crosscut.postgres.wal.WalRecord;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.crosscut.platform.Disk;
@@ -42,6 +43,7 @@ final class RestoredWal implements WalInput {
   private final WalFormat format;
   private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
   private long blockLsn = -1;
+  private boolean createsUnloggedFile;
 
   RestoredWal(Disk disk, BackupDirectory backup, TimelineHistory history) throws IOException {
     this.disk = disk;
@@ -68,7 +70,9 @@ final class RestoredWal implements WalInput {
     Map<String, Integer> limitsByName = new HashMap<>();
     WalRecordReader records = new WalRecordReader(this, format, readStartLsn());
     while (records.getLsn() < backup.getWalEndLsn()) {
-      ParameterChange change = records.readRecord().findParameterChange().orElse(null);
+      WalRecord record = records.readRecord();
+      createsUnloggedFile |= record.isUnloggedFileCreation();
+      ParameterChange change = record.findParameterChange().orElse(null);
       if (change == null) {
         continue;
       }
@@ -80,6 +84,11 @@ final class RestoredWal implements WalInput {
       change.limitsByName().forEach((name, value) -> limitsByName.merge(name, value, Math::max));
     }
     return limitsByName;
+  }
+
+  /** Requires {@link #readChangedLimits}. */
+  boolean createsUnloggedFile() {
+    return createsUnloggedFile;
   }
 
   /** A {@link WalRecordReader} reads within one page, and so within one block. */

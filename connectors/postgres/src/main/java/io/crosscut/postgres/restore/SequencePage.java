@@ -10,8 +10,8 @@ final class SequencePage {
   private static final int CHECKSUM_OFFSET = 8;
   private static final int LAYOUT_VERSION = 4;
   private static final int NORMAL_ITEM_FLAG = 1 << 15;
-  private static final int SPECIAL_BYTES = 8;
-  private static final int SEQUENCE_MAGIC = 0x1717;
+  static final int SPECIAL_BYTES = 8;
+  static final int SEQUENCE_MAGIC = 0x1717;
 
   private static final int ROW_HEADER_BYTES = 24;
   private static final int ROW_BYTES = ROW_HEADER_BYTES + 2 * Long.BYTES + 1;

@@ -19,10 +19,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the unlogged sequences of all databases. A value that is read after a marker's probe covers
- * every value in its cut. A database without such a sequence is only searched periodically.
+ * every value in its cut. No cut waits for a lock or a free connection: a sequence that cannot be
+ * read gets its {@link UnloggedSequence#toEstimate estimate}. A database without such a sequence is
+ * searched on request, and periodically.
  */
 public final class SequenceReader implements AutoCloseable {
-  /** Each takes about 40 bytes of every marker. */
+  /** Each takes about 50 bytes of every marker. */
   static final int MAX_SEQUENCE_COUNT = 500;
 
   static final String PRIVILEGE_SQL = "pg_has_role('pg_read_all_data', 'USAGE')";
@@ -34,35 +36,77 @@ public final class SequenceReader implements AutoCloseable {
 
   private static final long SEARCH_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** The server logs each refused connection. */
+  private static final long DENIED_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
   /** Also the idle timeout. DROP DATABASE waits 5 s for sessions, which is above twice this. */
   private static final Duration LOCK_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private static final String DATABASE_QUERY =
       "SELECT oid, datname FROM pg_database"
-          + " WHERE datallowconn AND datconnlimit <> -2 AND NOT datistemplate AND "
-          + PRIVILEGE_SQL;
+          + " WHERE datallowconn AND datconnlimit <> -2 AND NOT datistemplate";
 
-  /** DROP DATABASE, and a rename, move or copy, hold such a lock while they wait for sessions. */
+  /**
+   * DROP DATABASE, and a rename, move or copy, hold such a lock while they wait for sessions. A new
+   * session waits for it.
+   */
   private static final String DATABASE_LOCK_QUERY =
       """
       SELECT EXISTS (
-        SELECT FROM pg_locks JOIN pg_database ON pg_database.oid = objid
-        WHERE locktype = 'object' AND classid = 'pg_database'::regclass
-          AND datname = current_database() AND mode IN ('ShareLock', 'AccessExclusiveLock'))\
+        SELECT FROM pg_locks
+        WHERE locktype = 'object' AND classid = 'pg_database'::regclass AND objid = ?::oid
+          AND mode IN ('ShareLock', 'AccessExclusiveLock'))\
       """;
 
-  /** Locks no sequence. Its parameter tells whether to read pg_locks, which is expensive. */
+  /**
+   * Yields a {@link CatalogRow}, and locks no sequence. Its parameter tells whether to read
+   * pg_locks, which is expensive.
+   */
   private static final String SEQUENCE_QUERY =
       """
       SELECT oid::regclass::text, pg_relation_filepath(oid), current_setting('block_size'),
              ?::boolean AND oid IN (
                SELECT relation FROM pg_locks JOIN pg_database ON pg_database.oid = database
                WHERE datname = current_database() AND mode = 'AccessExclusiveLock'
-                 AND relation IS NOT NULL)
+                 AND relation IS NOT NULL),
+             has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'),
+             seqstart, seqincrement, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END
       FROM pg_sequence JOIN pg_class ON oid = seqrelid
       WHERE relpersistence = 'u' ORDER BY oid LIMIT %d\
       """
           .formatted(MAX_SEQUENCE_COUNT);
+
+  private record CatalogRow(
+      String name,
+      String path,
+      int pageBytes,
+      boolean isLocked,
+      boolean isPermitted,
+      long startValue,
+      long increment,
+      long limit) {
+    static CatalogRow parseRow(List<String> row) {
+      return new CatalogRow(
+          row.get(0),
+          row.get(1),
+          Integer.parseInt(row.get(2)),
+          row.get(3).equals("t"),
+          row.get(4).equals("t"),
+          Long.parseLong(row.get(5)),
+          Long.parseLong(row.get(6)),
+          Long.parseLong(row.get(7)));
+    }
+
+    UnloggedSequence createSequence(long lastValue, boolean isCalled) {
+      return new UnloggedSequence(
+          path,
+          pageBytes,
+          lastValue,
+          isCalled,
+          UnloggedSequence.computeFallbackValue(lastValue, increment, limit),
+          /* isEstimated= */ false);
+    }
+  }
 
   private final Supplier<PostgresConfig> config;
   private final Clock clock;
@@ -86,30 +130,43 @@ public final class SequenceReader implements AutoCloseable {
     return readSequences(primary, List.of());
   }
 
-  /** Returns the present state of {@code previous}, and of the sequences found since. */
+  /**
+   * Returns the present state of {@code previous}, and of the sequences found since.
+   *
+   * @param searchedOids the databases that are known to have a new sequence
+   */
   @SuppressWarnings("ReferenceEquality") // Another session can be with another server.
   public List<UnloggedSequence> readSequences(
-      SqlConnection primary, List<UnloggedSequence> previous) throws IOException {
+      SqlConnection primary, List<UnloggedSequence> previous, Set<String> searchedOids)
+      throws IOException {
     if (primary != listedPrimary) {
       close();
     }
     if (listedPrimary == null || clock.getMonotonicNanos() - nextStepAtNanos >= 0) {
       listDatabases(primary);
       selectDatabasesToSearch(primary);
+    } else if (!databasesByOid.keySet().containsAll(searchedOids)) {
+      listDatabases(primary);
     }
-    Set<String> knownOids =
-        previous.stream().map(UnloggedSequence::getDatabaseOid).collect(Collectors.toSet());
+    Map<String, List<UnloggedSequence>> previousByOid =
+        previous.stream().collect(Collectors.groupingBy(UnloggedSequence::getDatabaseOid));
     List<UnloggedSequence> sequences = new ArrayList<>();
-    for (Map.Entry<String, Database> entry : databasesByOid.entrySet()) {
-      boolean isKnown = knownOids.contains(entry.getKey());
-      if (isKnown || entry.getValue().needsRead) {
-        sequences.addAll(entry.getValue().readSequences(primary, previous, isKnown));
+    for (Database database : databasesByOid.values()) {
+      database.hasNewSequence |= searchedOids.contains(database.oid);
+      List<UnloggedSequence> known = previousByOid.getOrDefault(database.oid, List.of());
+      if (!known.isEmpty() || database.needsRead || database.hasNewSequence) {
+        sequences.addAll(database.readSequences(primary, known));
       }
     }
     return sequences.stream()
         .sorted(Comparator.comparing(UnloggedSequence::path))
         .limit(MAX_SEQUENCE_COUNT)
         .toList();
+  }
+
+  public List<UnloggedSequence> readSequences(
+      SqlConnection primary, List<UnloggedSequence> previous) throws IOException {
+    return readSequences(primary, previous, Set.of());
   }
 
   @Override
@@ -129,7 +186,7 @@ public final class SequenceReader implements AutoCloseable {
         databasesByOid.remove(oid);
       }
     }
-    namesByOid.forEach((oid, name) -> databasesByOid.computeIfAbsent(oid, _ -> new Database(name)));
+    namesByOid.forEach((oid, name) -> databasesByOid.computeIfAbsent(oid, _ -> new Database(oid, name)));
     listedPrimary = primary;
     nextStepAtNanos = clock.getMonotonicNanos() + STEP_INTERVAL_NANOS;
   }
@@ -140,7 +197,8 @@ public final class SequenceReader implements AutoCloseable {
     for (Database database : databasesByOid.values()) {
       if (database.name.equals(config.get().getDatabaseName())) {
         database.needsRead = !primary.queryRows(SEQUENCE_QUERY, "false").isEmpty();
-      } else if (oldest == null || database.readAtNanos - oldest.readAtNanos < 0) {
+      } else if (!database.needsRead
+          && (oldest == null || database.readAtNanos - oldest.readAtNanos < 0)) {
         oldest = database;
       }
     }
@@ -150,46 +208,61 @@ public final class SequenceReader implements AutoCloseable {
   }
 
   private final class Database {
+    final String oid;
     final String name;
     long readAtNanos = clock.getMonotonicNanos() - SEARCH_INTERVAL_NANOS;
     boolean needsRead;
 
+    /** Unlike {@link #needsRead}, it stays true after a failed read. */
+    boolean hasNewSequence;
+
     private @Nullable SqlConnection connection;
+    private long nextAttemptAtNanos = clock.getMonotonicNanos();
     private long lockCheckedAtNanos;
     private boolean hasLockedSequence;
     private boolean hasLoggedFailure;
 
-    Database(String name) {
+    /** The paths in the catalog at the last read; null before the first. */
+    private @Nullable Set<String> lastPaths;
+
+    Database(String oid, String name) {
+      this.oid = oid;
       this.name = name;
     }
 
-    /** {@code isKnown} tells whether {@code previous} has sequences of this database. */
-    List<UnloggedSequence> readSequences(
-        SqlConnection primary, List<UnloggedSequence> previous, boolean isKnown)
+    /** {@code previous} has only sequences of this database. */
+    List<UnloggedSequence> readSequences(SqlConnection primary, List<UnloggedSequence> previous)
         throws IOException {
-      readAtNanos = clock.getMonotonicNanos();
-      needsRead = false;
-      for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+      for (boolean isFirstAttempt = true;
+          clock.getMonotonicNanos() - nextAttemptAtNanos >= 0;
+          isFirstAttempt = false) {
+        readAtNanos = clock.getMonotonicNanos();
+        needsRead = false;
+        closeConnectionIfLocked(primary);
+        if (connection == null && !isOwn() && isLocked(primary)) {
+          postponeRead(STEP_INTERVAL_NANOS);
+          break;
+        }
+        boolean hasConnected = false;
         try {
-          List<UnloggedSequence> sequences =
-              querySequences(getConnection(primary), previous, !isFirstAttempt);
+          SqlConnection database = getConnection(primary);
+          hasConnected = true;
+          List<UnloggedSequence> sequences = querySequences(database, previous, !isFirstAttempt);
           needsRead = !sequences.isEmpty();
-          if (sequences.isEmpty()) {
-            closeConnection();
-          }
+          hasNewSequence = false;
           return sequences;
         } catch (ServerException e) {
           closeConnection();
-          if (e.isDatabaseRefused() || (!isFirstAttempt && !isKnown)) {
-            logFailure(e);
-            return List.of();
-          }
           // A sequence was locked or dropped, or the server has ended the idle session.
-          if (!isFirstAttempt) {
-            throw e;
+          if (!hasConnected || !isFirstAttempt) {
+            // Throws if the server has failed, and not only this database.
+            primary.queryRow("SELECT 1");
+            logFailure(e);
+            postponeRead(selectRetryIntervalNanos(e));
           }
         }
       }
+      return previous.stream().map(UnloggedSequence::toEstimate).toList();
     }
 
     void closeConnection() {
@@ -199,57 +272,92 @@ public final class SequenceReader implements AutoCloseable {
       }
     }
 
+    private void postponeRead(long delayNanos) {
+      nextAttemptAtNanos = clock.getMonotonicNanos() + delayNanos;
+    }
+
+    /** A connection that has timed out has delayed a cut, so it is not repeated at once. */
+    private long selectRetryIntervalNanos(ServerException failure) {
+      if (failure.isAccessDenied()) {
+        return DENIED_INTERVAL_NANOS;
+      }
+      long elapsedNanos = clock.getMonotonicNanos() - readAtNanos;
+      return Math.clamp(20 * elapsedNanos, STEP_INTERVAL_NANOS, DENIED_INTERVAL_NANOS);
+    }
+
     private List<UnloggedSequence> querySequences(
         SqlConnection database, List<UnloggedSequence> previous, boolean checksLocks)
         throws IOException {
-      List<List<String>> rows =
-          database.queryRows(SEQUENCE_QUERY, Boolean.toString(checksLocks || hasLockedSequence));
-      List<UnloggedSequence> sequences = new ArrayList<>();
+      List<CatalogRow> rows =
+          database
+              .queryRows(SEQUENCE_QUERY, Boolean.toString(checksLocks || hasLockedSequence))
+              .stream()
+              .map(CatalogRow::parseRow)
+              .filter(row -> !row.path.isEmpty())
+              .toList();
+      hasLockedSequence = rows.stream().anyMatch(CatalogRow::isLocked);
+      Map<String, UnloggedSequence> sequencesByPath = new HashMap<>();
+      Set<String> paths = rows.stream().map(CatalogRow::path).collect(Collectors.toSet());
+      for (UnloggedSequence sequence : previous) {
+        // A file that has just been dropped or replaced can still be in the cut.
+        if (paths.contains(sequence.path())
+            || lastPaths == null
+            || lastPaths.contains(sequence.path())) {
+          sequencesByPath.put(sequence.path(), sequence.toEstimate());
+        }
+      }
       List<String> queries = new ArrayList<>();
-      hasLockedSequence = false;
       for (int index = 0; index < rows.size(); index++) {
-        List<String> row = rows.get(index);
-        if (row.get(3).equals("t")) {
-          // Waiting would stop the cuts for the whole transaction of a TRUNCATE or DROP.
-          hasLockedSequence = true;
-          previous.stream().filter(each -> each.path().equals(row.get(1))).forEach(sequences::add);
-        } else if (!row.get(1).isEmpty()) {
-          queries.add("SELECT " + index + ", last_value, is_called FROM " + row.get(0));
+        CatalogRow row = rows.get(index);
+        if (row.isPermitted && !row.isLocked) {
+          queries.add("SELECT " + index + ", last_value, is_called FROM " + row.name);
+        } else {
+          sequencesByPath.putIfAbsent(
+              row.path, row.createSequence(row.startValue, /* isCalled= */ true).toEstimate());
         }
       }
       if (!queries.isEmpty()) {
         for (List<String> state : database.queryRows(String.join(" UNION ALL ", queries))) {
-          List<String> row = rows.get(Integer.parseInt(state.get(0)));
-          sequences.add(
-              new UnloggedSequence(
-                  row.get(1),
-                  Integer.parseInt(row.get(2)),
-                  Long.parseLong(state.get(1)),
-                  state.get(2).equals("t")));
+          CatalogRow row = rows.get(Integer.parseInt(state.get(0)));
+          sequencesByPath.put(
+              row.path, row.createSequence(Long.parseLong(state.get(1)), state.get(2).equals("t")));
         }
       }
-      return sequences;
+      lastPaths = paths;
+      if (rows.stream().noneMatch(CatalogRow::isPermitted)) {
+        closeConnection();
+        postponeRead(rows.isEmpty() ? 0 : SEARCH_INTERVAL_NANOS);
+      }
+      return List.copyOf(sequencesByPath.values());
+    }
+
+    /** The session keeps its own database open anyway. */
+    private boolean isOwn() {
+      return name.equals(config.get().getDatabaseName());
+    }
+
+    private boolean isLocked(SqlConnection primary) throws IOException {
+      lockCheckedAtNanos = clock.getMonotonicNanos();
+      return primary.queryRow(DATABASE_LOCK_QUERY, oid).getFirst().equals("t");
+    }
+
+    /** A server at max_connections would refuse a new session, so this keeps it if possible. */
+    private void closeConnectionIfLocked(SqlConnection primary) throws IOException {
+      if (!isOwn()
+          && connection != null
+          && clock.getMonotonicNanos() - lockCheckedAtNanos > LOCK_CHECK_INTERVAL.toNanos()
+          && isLocked(primary)) {
+        closeConnection();
+      }
     }
 
     private SqlConnection getConnection(SqlConnection primary) throws IOException {
-      // The session keeps its own database open anyway.
-      boolean isOwn = name.equals(config.get().getDatabaseName());
-      if (!isOwn
-          && connection != null
-          && clock.getMonotonicNanos() - lockCheckedAtNanos > LOCK_CHECK_INTERVAL.toNanos()) {
-        // A server at max_connections would refuse a new session, so keep this one if possible.
-        lockCheckedAtNanos = clock.getMonotonicNanos();
-        if (connection.queryRow(DATABASE_LOCK_QUERY).getFirst().equals("t")) {
-          closeConnection();
-        }
-      }
       if (connection == null) {
         connection = ServerConnections.openSqlConnection(config.get(), primary.getAddress(), name);
-        lockCheckedAtNanos = clock.getMonotonicNanos();
         connection.queryRow(
             "SELECT set_config('lock_timeout', '50ms', false),"
                 + " set_config('idle_session_timeout', ?, false)",
-            isOwn ? "0" : Long.toString(LOCK_CHECK_INTERVAL.toMillis()));
+            isOwn() ? "0" : Long.toString(LOCK_CHECK_INTERVAL.toMillis()));
         // The address can lead to another server by now, which ends the session.
         primary.queryRow("SELECT 1");
       }
@@ -259,9 +367,7 @@ public final class SequenceReader implements AutoCloseable {
     private void logFailure(ServerException failure) {
       if (!hasLoggedFailure) {
         LOGGER.warn(
-            "a restore resets any unlogged sequence of database {}: {}",
-            name,
-            failure.getMessage());
+            "cannot read the unlogged sequences of database {}: {}", name, failure.getMessage());
       }
       hasLoggedFailure = true;
     }

@@ -29,11 +29,6 @@ public final class ServerException extends IOException {
     return sqlState.startsWith("28") || sqlState.equals("42501");
   }
 
-  /** Returns whether the database is gone, or closed to the role or to all. */
-  boolean isDatabaseRefused() {
-    return isAccessDenied() || sqlState.equals("3D000") || sqlState.equals("55000");
-  }
-
   boolean isMissingFile() {
     return sqlState.equals("58P01");
   }

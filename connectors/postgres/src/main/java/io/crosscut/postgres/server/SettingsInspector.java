@@ -293,7 +293,7 @@ public final class SettingsInspector {
           addFinding(
               WARNING,
               sequence.getFirst(),
-              "it is an unlogged sequence in database %s, which a restore resets, so that it repeats its values"
+              "it is an unlogged sequence in database %s, whose value no cut has, so that a restore can repeat its values"
                   .formatted(database),
               sequence.get(1).equals("t")
                   ? "run ALTER SEQUENCE %s SET LOGGED, because a cut has at most %d unlogged ones"

@@ -1,5 +1,6 @@
 package io.crosscut.postgres.source;
 
+import io.crosscut.postgres.wal.SequenceScanner;
 import io.crosscut.connector.external.CutClosure;
 import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.external.DependencyCursor;
@@ -64,6 +65,7 @@ public final class PostgresSource
   private final BaseReplacer bases;
   private final Disk disk;
   private final TokenScanner tokens = new TokenScanner();
+  private final SequenceScanner newSequences = new SequenceScanner();
   private long lastProposedEpoch;
   private @Nullable WalPosition lastProposal;
 
@@ -150,7 +152,7 @@ public final class PostgresSource
     WalPosition start = previous == null ? null : decodeComparedMarker(previous);
     WalPosition end = history.readEndPosition(start);
     if (start != null) {
-      end = updateSequences(end.withBases(bases.proposeState(start, history.getSession())));
+      end = updateSequences(start, end.withBases(bases.proposeState(start, history.getSession())));
     }
     lastProposal = end;
     lastProposedEpoch = Math.max(lastProposedEpoch, lastEpoch);
@@ -252,7 +254,7 @@ public final class PostgresSource
     return end.probe().equals(WalPosition.decodeMarker(proposed).probe())
         ? extension
         : new MarkerExtension(
-            updateSequences(end).createMarker(proposed.epoch()),
+            updateSequences(WalPosition.decodeMarker(proposed), end).createMarker(proposed.epoch()),
             extension.missing(),
             extension.unverifiable());
   }
@@ -288,9 +290,12 @@ public final class PostgresSource
   }
 
   /** Requires that the probe of {@code end} has committed. */
-  private WalPosition updateSequences(WalPosition end) throws IOException {
+  private WalPosition updateSequences(WalPosition start, WalPosition end) throws IOException {
+    PrimarySession session = history.getSession();
+    Set<String> searchedOids =
+        newSequences.findDatabaseOids(session, session.getFormat(), start.probe(), end.probe());
     return end.withSequences(
-        sequences.readSequences(history.getSession().getSqlConnection(), end.sequences()));
+        sequences.readSequences(session.getSqlConnection(), end.sequences(), searchedOids));
   }
 
   private WalPosition decodeComparedMarker(Marker marker) {

@@ -1,5 +1,6 @@
 package io.crosscut.postgres.wal;
 
+import java.util.OptionalInt;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
@@ -45,6 +46,11 @@ public final class WalRecord {
   private static final int XINFO_HAS_RELFILELOCATORS = 1 << 2;
   private static final int XINFO_HAS_INVALS = 1 << 3;
   private static final int XINFO_HAS_DROPPED_STATS = 1 << 8;
+
+  private static final int STORAGE_MANAGER = 2;
+  private static final int STORAGE_CREATE = 0x10;
+  private static final int INITIAL_FORK = 3;
+  private static final int SEQUENCE_MANAGER = 15;
 
   private static final int TABLESPACE_MANAGER = 5;
   private static final int TABLESPACE_CREATE = 0x00;
@@ -121,6 +127,20 @@ public final class WalRecord {
 
   public boolean isTablespaceCreation() {
     return getManager() == TABLESPACE_MANAGER && getInfo() == TABLESPACE_CREATE;
+  }
+
+  /** Returns whether it creates a file of an unlogged table, index or sequence. */
+  public boolean isUnloggedFileCreation() {
+    return getManager() == STORAGE_MANAGER
+        && getInfo() == STORAGE_CREATE
+        && getMainData().getInt(3 * Integer.BYTES) == INITIAL_FORK;
+  }
+
+  /** Returns the database in which it gives an unlogged sequence a new file. */
+  public OptionalInt findNewSequenceDatabase() {
+    return getManager() == SEQUENCE_MANAGER && (bytes.get(HEADER_BYTES + 1) & 0x0F) == INITIAL_FORK
+        ? OptionalInt.of(bytes.getInt(getFirstFileOffset() + Integer.BYTES))
+        : OptionalInt.empty();
   }
 
   /** Returns whether it changes rows, other than the statistics that autovacuum commits. */
@@ -208,6 +228,11 @@ public final class WalRecord {
     if (Byte.toUnsignedInt(bytes.get(HEADER_BYTES)) >= BLOCK_ID_TOPLEVEL_XID) {
       return 0;
     }
+    return bytes.getInt(getFirstFileOffset() + 2 * Integer.BYTES);
+  }
+
+  /** Returns the offset of the first block's tablespace, database and relation file. */
+  private int getFirstFileOffset() {
     int offset = HEADER_BYTES + 4;
     if ((bytes.get(HEADER_BYTES + 1) & BLOCK_HAS_IMAGE) != 0) {
       int imageFlags = bytes.get(offset + 4);
@@ -215,8 +240,7 @@ public final class WalRecord {
           (imageFlags & IMAGE_HAS_HOLE) != 0 && (imageFlags & IMAGE_COMPRESSED) != 0;
       offset += hasHoleLength ? 7 : 5;
     }
-    // The tablespace and the database come first.
-    return bytes.getInt(offset + 2 * Integer.BYTES);
+    return offset;
   }
 
   private static void skipArray(ByteBuffer data, int presenceFlag, int elementBytes) {
