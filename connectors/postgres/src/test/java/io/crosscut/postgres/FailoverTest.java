@@ -1,5 +1,6 @@
 package io.crosscut.postgres;
 
+import io.crosscut.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -181,6 +182,85 @@ class FailoverTest {
     assertThat(
             backup.source.extendMarker(backup.proposeMarker(), List.of(lost, lostRead)).missing())
         .containsExactly(lost, lostRead);
+  }
+
+  /** KB1014. The replica connects and gets a commit between the last cut and the failover. */
+  @Test
+  void readOnAReplicaThatNoCutKnowsIsNotConfirmedAfterAFailover() throws Exception {
+    startCluster(2, Replication.SYNCHRONOUS);
+    PostgresServer successor = cluster.listReplicas().getFirst();
+    PostgresServer unknown = cluster.listReplicas().getLast();
+    unknown.disconnectFromPrimary();
+    primary.waitUntil(
+        () ->
+            primary
+                .queryValue(
+                    "SELECT count(*) FROM pg_stat_replication WHERE application_name = '%s'"
+                        .formatted(unknown.getName()))
+                .equals("0"));
+    backup.close();
+    backup =
+        new TestBackup(
+            cluster,
+            directory,
+            TestBackup.createConfig(
+                cluster, List.of(primary.getAddress(), successor.getAddress()), directory, 60_000));
+    backup.seedSource();
+    awaitReplay(successor);
+    successor.disconnectFromPrimary();
+    unknown.followPrimary(primary);
+    primary.executeSql("INSERT INTO payment VALUES (2)");
+    awaitReplay(unknown);
+    PositionDependency lostRead;
+    try (TrackedClient reader = new TrackedClient(unknown)) {
+      lostRead = reader.executeSql(SUM_QUERY);
+    }
+    primary.getProcess().kill();
+    successor.promote();
+    successor.executeSql("INSERT INTO payment SELECT generate_series(1, 1000)");
+    backup.source.reconnect();
+
+    MarkerExtension extension =
+        backup.source.extendMarker(backup.proposeMarker(), List.of(lostRead));
+
+    assertThat(extension.unverifiable()).containsExactly(lostRead);
+    assertThat(WalPosition.decodeMarker(extension.marker()).findPresence(lostRead))
+        .isEqualTo(Presence.UNVERIFIABLE);
+  }
+
+  /** KB2731. The copy's WAL is that of a synchronous replica that was promoted at the cut. */
+  @Test
+  void restoredCopyOfAReplicatedSourceIsADivergence() throws Exception {
+    startCluster(1, Replication.SYNCHRONOUS);
+    Marker cut = backup.saveCut();
+    PostgresServer copy = backup.startCopy(cut);
+    PostgresConfig config =
+        TestBackup.createConfig(cluster, List.of(copy.getAddress()), directory, 60_000);
+
+    try (TestBackup next = new TestBackup(cluster, directory, config)) {
+      assertThatThrownBy(() -> next.source.placeMarkers(9, 9, cut))
+          .isInstanceOf(SourceDivergedException.class)
+          .hasMessageContaining("was restored from a cut");
+      assertThatThrownBy(() -> next.source.openSuccessorSnapshot(cut))
+          .isInstanceOf(SourceDivergedException.class);
+      next.seedSource();
+      next.saveCut();
+    }
+  }
+
+  /** To the agent, the promoted replica looks like a failed one, which must not stop the cuts. */
+  @Test
+  @KnownBug(ids = "KB1203", failure = "Expecting code to raise a throwable")
+  void deposedPrimaryGetsNoMarkerWhileItsSuccessorIsUnreachable() throws Exception {
+    startCluster(1, Replication.ASYNCHRONOUS);
+    PostgresServer successor = cluster.listReplicas().getFirst();
+    backup.source.close();
+    successor.promote();
+    successor.executeSql("INSERT INTO payment VALUES (1)");
+    successor.close();
+    backup.replaceAgent();
+
+    assertThatThrownBy(backup::proposeMarker).isInstanceOf(IOException.class);
   }
 
   @Test

@@ -65,9 +65,13 @@ final class DataDirectoryBuilder {
     history = history.truncateAt(history.findTimelineAt(backup.getWalEndLsn() - 1));
     RestoredWal wal = new RestoredWal(disk, backup, history);
     writeSettings(address, history.timeline(), wal.readChangedLimits());
-    if (origin != null) {
-      writeFile(PostgresRebuild.SETTINGS_FILE, PostgresRebuild.formatSetting(origin));
-    }
+    writeFile(
+        PostgresRebuild.SETTINGS_FILE,
+        "%s = '%s'\n%s"
+            .formatted(
+                TimelineHistory.RESTORE_SETTING,
+                TimelineHistory.formatRestoreSetting(history.timeline(), backup.getWalEndLsn()),
+                origin == null ? "" : PostgresRebuild.formatSetting(origin)));
     writeSequences();
     writeOmissions(wal);
     linkTablespaces(dataDirectory);

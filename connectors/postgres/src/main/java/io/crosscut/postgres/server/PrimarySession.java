@@ -34,10 +34,10 @@ public final class PrimarySession implements WalInput, Closeable {
       SELECT system_identifier, current_setting('server_version_num')::int / 10000,
              wal_block_size, bytes_per_wal_segment,
              left(pg_walfile_name(pg_current_wal_insert_lsn()), 8),
-             %s, %s
+             %s, %s, current_setting('%s', true)
       FROM pg_control_system(), pg_control_init()\
       """
-          .formatted(WalHistory.RUN_ID_SQL, WalHistory.IS_ASYNCHRONOUS_SQL);
+          .formatted(WalHistory.RUN_ID_SQL, WalHistory.IS_ASYNCHRONOUS_SQL, TimelineHistory.RESTORE_SETTING);
 
   /** Finds the roles and databases whose sessions start with asynchronous commits. */
   private static final String OVERRIDE_QUERY =
@@ -87,6 +87,7 @@ public final class PrimarySession implements WalInput, Closeable {
   private final TimelineHistory history;
   private final long runId;
   private final boolean isAsynchronousByDefault;
+  private final String restoreSetting;
 
   /** The most recently read one is first. */
   private final List<OpenStream> streams = new CopyOnWriteArrayList<>();
@@ -136,6 +137,7 @@ public final class PrimarySession implements WalInput, Closeable {
     history = readHistory(config, sql.getAddress(), Long.parseLong(row.get(4), 16));
     runId = Long.parseLong(row.get(5));
     isAsynchronousByDefault = row.get(6).equals("t");
+    restoreSetting = row.get(7);
     sql.queryRow(
         TERMINATE_QUERY,
         ServerConnections.APPLICATION_NAME,
@@ -158,6 +160,12 @@ public final class PrimarySession implements WalInput, Closeable {
 
   public TimelineHistory getHistory() {
     return history;
+  }
+
+  /** Returns whether a restore, and not a promotion, has created {@code fork}. */
+  public boolean isRestoredAt(TimelineHistory.Fork fork) {
+    return restoreSetting.equals(
+        TimelineHistory.formatRestoreSetting(fork.parentTimeline(), fork.lsn()));
   }
 
   /** Returns the end of the WAL that may be read. */

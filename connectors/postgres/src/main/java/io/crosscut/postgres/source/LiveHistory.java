@@ -164,6 +164,7 @@ final class LiveHistory implements WalInput {
   void verifyContinuation(WalPosition previous) throws IOException {
     Probe probe = previous.probe();
     verifyProbe(probe);
+    verifyNoRestoreSince(probe);
     for (TimelineHistory.Fork fork : getSession().getHistory().forks()) {
       boolean wasSynchronous = fork.parentTimeline() == probe.timeline() && probe.isReplicated();
       if (fork.parentTimeline() >= probe.timeline()
@@ -201,7 +202,8 @@ final class LiveHistory implements WalInput {
                 .formatted(describeServer(), probe.getEndPosition()));
       }
     } catch (SourceTrimmedException e) {
-      // An automatic reseed would conceal the failover.
+      // An automatic reseed would conceal the restore or failover.
+      verifyNoRestoreSince(probe);
       if (!probe.isReplicated() && probe.timeline() < current.getHistory().timeline()) {
         throw createFailoverError(probe.timeline(), forkLsn);
       }
@@ -219,6 +221,17 @@ final class LiveHistory implements WalInput {
     PrimarySession current = session;
     if (current != null && timeline > current.getHistory().timeline()) {
       current.abortConnections();
+    }
+  }
+
+  /** A copy ends at its cut, so it lacks every commit that production has acknowledged since. */
+  private void verifyNoRestoreSince(Probe probe) throws IOException {
+    for (TimelineHistory.Fork fork : getSession().getHistory().forks()) {
+      if (fork.parentTimeline() >= probe.timeline() && getSession().isRestoredAt(fork)) {
+        throw new SourceDivergedException(
+            "%s was restored from a cut at %s, so it can lack acknowledged commits"
+                .formatted(describeServer(), Lsn.formatLsn(fork.lsn())));
+      }
     }
   }
 

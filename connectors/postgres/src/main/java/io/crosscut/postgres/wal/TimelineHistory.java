@@ -10,6 +10,13 @@ public record TimelineHistory(long timeline, List<Fork> forks) {
   /** The next timeline has the WAL of {@code parentTimeline} before {@code lsn}. */
   public record Fork(long parentTimeline, long lsn) {}
 
+  /** Names the fork of a restored copy, which its WAL does not distinguish from a promotion. */
+  public static final String RESTORE_SETTING = "crosscut.restored_at";
+
+  public static String formatRestoreSetting(long timeline, long cutLsn) {
+    return timeline + " " + Lsn.formatLsn(cutLsn);
+  }
+
   /** Reads the content of a {@code .history} file, which timeline 1 lacks. */
   public static TimelineHistory parseFile(long timeline, String content) {
     List<Fork> forks = new ArrayList<>();

@@ -318,10 +318,12 @@ public record WalPosition(
   /**
    * Returns whether a replica's {@code position} can be in WAL that a failover has discarded, and
    * that the replica has replayed from its own files, as a former primary does without a rewind. A
-   * client then names the end of a record plus 1, and no streamed position is odd.
+   * client then names the end of a record plus 1, and no streamed position is odd. A replica that
+   * no marker knows can also have streamed that WAL, because the failover's survey has omitted it.
    */
   private boolean mayBeOnAbandonedTimeline(WalHistory history, long position) {
-    return position % 2 == 1
+    boolean isUnknownReplica = history.runId() != 0 && !replicaRunIds.contains(history.runId());
+    return (position % 2 == 1 || isUnknownReplica)
         && history.timeline() < probe.timeline
         && runEnds.stream()
             .filter(end -> end.timeline() == history.timeline())
