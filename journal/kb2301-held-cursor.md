@@ -10,4 +10,7 @@
 
 **Tests.** `TrackingDataSourceTest` and `test_servers.py`.
 
-**Cost.** After such a `FETCH`, the wrapper's query has taken the snapshot, so `LOCK` and `SET TRANSACTION` must precede it.
+**Second fix.** That query took the transaction's snapshot, so a later `LOCK` gave stale data. A held cursor's rows precede the position that the wrapper read after its commit, so the `FETCH` now adds the connection's last position, and runs no query.
+`DriverEquivalenceTest.lockBeforeTheFirstQueryGivesTheNewestData` and `test_servers.py` show it.
+
+**What remains.** The query is still needed for a `FETCH` within a string of several statements, and in Java if a connection fresh from a pool or an XA branch opens its transaction with another statement.

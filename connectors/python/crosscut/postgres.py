@@ -3,14 +3,15 @@
 import re
 import threading
 from collections.abc import Callable, Generator, Iterable, Iterator
-from contextlib import AbstractContextManager, closing, contextmanager
+from contextlib import AbstractContextManager, closing, contextmanager, suppress
 from functools import partial
 from itertools import takewhile
 from typing import Any, NoReturn, Self, TypeVar, cast
 
 import psycopg
-from psycopg import sql
-from psycopg.pq import ExecStatus, PGnotify, TransactionStatus
+from psycopg import generators, sql
+from psycopg.pq import DiagnosticField, ExecStatus, PGnotify, TransactionStatus
+from psycopg.pq.abc import PGresult
 from psycopg.rows import Row
 
 from crosscut.carried import WriteDestination
@@ -23,6 +24,7 @@ from crosscut.sql_statements import (
     SNAPSHOT_KINDS,
     Kind,
     Statement,
+    list_called_names,
     split_statements,
 )
 from crosscut.tokens import Position, compute_stream_id
@@ -43,7 +45,17 @@ _POSITION_QUERY = f"""SELECT CASE WHEN is_replica THEN ''
     pg_catalog.pg_last_wal_receive_lsn() receive"""
 # Unlike a SELECT, it takes no snapshot.
 _FAILING_QUERY = 'SHOW "crosscut: this transaction stays aborted after its error"'
+# Yields the bodies of all procedures with a name, in any schema.
+_BODY_QUERY = """SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.string_agg(
+    CASE WHEN lanname IN ('sql', 'plpgsql') THEN prosrc ELSE 'commit' END, pg_catalog.chr(10)),
+    'UTF8'), 'hex')
+  FROM pg_catalog.pg_proc JOIN pg_catalog.pg_language ON pg_language.oid = prolang
+  WHERE prokind = 'p'
+    AND proname = pg_catalog.convert_from(pg_catalog.decode('{}', 'hex'), 'UTF8')::name"""
+# The errors of VACUUM and the like, and of a procedure's COMMIT, in a transaction block.
+_BLOCK_ERRORS = (psycopg.errors.ActiveSqlTransaction, psycopg.errors.InvalidTransactionTermination)
 _CURRENT_ID = "pg_catalog.pg_current_xact_id_if_assigned()::pg_catalog.xid"
+_ASSIGNED_ID = "pg_catalog.pg_current_xact_id()::pg_catalog.xid"
 _NO_ID = "'0'::pg_catalog.xid"
 _CURRENT_OR_NO_ID = f"COALESCE({_CURRENT_ID}, {_NO_ID})"
 _PAGE_HEADER_BYTES = 24
@@ -56,6 +68,12 @@ _Result = TypeVar("_Result")
 
 # The server refuses these after the transaction's first query, even if they change nothing.
 _UNREPEATABLE_SETUP = re.compile("deferrable|snapshot", re.IGNORECASE)
+_CHARACTERISTIC = re.compile("isolation|read", re.IGNORECASE)
+_MESSAGE_LEVEL = re.compile(r"client_min_messages|reset\s+all", re.IGNORECASE)
+
+
+class _BlockRefusedError(Exception):
+    """The server has refused a statement because of the wrapper's transaction block."""
 
 
 class TrackedConnection(psycopg.Connection[Row]):
@@ -71,6 +89,9 @@ class TrackedConnection(psycopg.Connection[Row]):
         self._open_transaction = OpenTransaction()
         # Keeps the statements of other threads out of the wrapper's sequences of round trips.
         self._tracking_lock = threading.Lock()
+        # The reply of _end_transaction, which the next _read_position takes.
+        self._end_position_row: list[str] | None = None
+        self._last_position: Position | None = None
         self._destination = self._create_destination()
         # A cancel request can end a commit's wait for its synchronous replica, with only a warning.
         self._replication_skipped = replication_skipped = threading.Event()
@@ -163,12 +184,17 @@ class TrackedConnection(psycopg.Connection[Row]):
             self._tracking_lock.acquire()
 
     @contextmanager
-    def _track_statement(self, query: Any) -> Iterator[None]:
+    def _track_statement(self, query: Any, is_repeatable: bool = False) -> Iterator[None]:
+        """If ``is_repeatable``, the caller must run ``query`` again after _BlockRefusedError."""
         statements = _split_query(query, self)
         with self._tracking_lock:
             if self.pgconn.transaction_status == TransactionStatus.IDLE:
                 self._open_transaction.record_end()
-            with self._run_statements(statements):
+            if self._last_position and self._is_held_fetch(statements):
+                # The cursor's rows precede the position after its commit.
+                get_current_context().add_dependency(self._last_position)
+                statements = [Statement(Kind.SNAPSHOTLESS, statements[0].words)]
+            with self._run_statements(statements, is_repeatable):
                 try:
                     yield
                 except BaseException:
@@ -176,8 +202,16 @@ class TrackedConnection(psycopg.Connection[Row]):
                     raise
                 self._open_transaction.record_success(statements)
 
+    def _is_held_fetch(self, statements: list[Statement]) -> bool:
+        """Before a transaction's first query, only a cursor WITH HOLD exists."""
+        return (
+            [each.words[0] for each in statements] in (["fetch"], ["move"])
+            and not self._open_transaction.has_snapshot
+            and (self._is_in_transaction() or not self.autocommit)
+        )
+
     @contextmanager
-    def _run_statements(self, statements: list[Statement]) -> Iterator[None]:
+    def _run_statements(self, statements: list[Statement], is_repeatable: bool) -> Iterator[None]:
         status = self.pgconn.transaction_status
         is_autocommitting = self.autocommit and status == TransactionStatus.IDLE
         kinds = {statement.kind for statement in statements}
@@ -197,37 +231,125 @@ class TrackedConnection(psycopg.Connection[Row]):
         ):
             yield
         elif is_autocommitting and _can_share_block(statements):
-            with self._track_commit() as store_token:
-                self._execute_sql("BEGIN")
-                try:
+            with self._run_in_block():
+                yield
+        elif is_autocommitting and is_repeatable and self._may_run_in_block(statements):
+            try:
+                with self._run_in_block():
                     yield
-                    store_token(_CURRENT_ID)
-                    self._execute_sql("COMMIT")
-                finally:
-                    if self._is_in_transaction():
-                        self._execute_sql("ROLLBACK")
+            except _BLOCK_ERRORS as error:
+                raise _BlockRefusedError from error
+        elif status == TransactionStatus.IDLE and self._can_begin_script(statements):
+            with self._track_commit(statements) as store_token, self._begin_script(statements):
+                store_token(_ASSIGNED_ID)
+                yield
         else:
             with self._track_commit(statements) as store_token:
                 if can_commit:
                     self._store_token_before(statements, store_token)
                 yield
 
+    @contextmanager
+    def _run_in_block(self) -> Iterator[None]:
+        with self._track_commit() as store_token:
+            self._execute_sql("BEGIN")
+            try:
+                yield
+                store_token(_CURRENT_ID)
+                self._end_transaction("COMMIT")
+            finally:
+                if self._is_in_transaction():
+                    self._end_transaction("ROLLBACK")
+
+    def _end_transaction(self, command: str) -> None:
+        """Read the position in the same message, because a pooler then releases the server."""
+        with self.lock:
+            self.pgconn.send_query(f"{command}; {_POSITION_QUERY}".encode())
+            results = self.wait(generators.execute(self.pgconn))
+        if results[0].status != ExecStatus.COMMAND_OK:
+            raise psycopg.errors.error_from_result(results[0], self.info.encoding)
+        if results[-1].status == ExecStatus.TUPLES_OK:
+            self._end_position_row = _decode_first_row(results[-1])
+        else:
+            get_current_context().record_omission()
+
+    def _may_run_in_block(self, statements: list[Statement]) -> bool:
+        """A procedure that commits is not tried there, because it would partly run twice."""
+        if len(statements) != 1 or not statements[0].may_run_in_block():
+            return False
+        names = statements[0].list_called_names()
+        inspected_names = set()
+        while names:
+            name = names.pop()
+            if not name:
+                return False
+            if name not in inspected_names:
+                inspected_names.add(name)
+                body = self._execute_sql(_BODY_QUERY.format(name.encode().hex()))[0]
+                names += list_called_names(bytes.fromhex(body).decode())
+        return True
+
+    def _can_begin_script(self, statements: list[Statement]) -> bool:
+        setup = _list_setup(statements)
+        if not _commits_first_query(statements) or not _is_repeatable_setup(setup):
+            return False
+        # Only its warning shows that the script's own BEGIN has run.
+        return not self.autocommit or (
+            statements[0].kind == Kind.BEGIN
+            and not any(_MESSAGE_LEVEL.search(each.text) for each in setup)
+            and self._execute_sql("SHOW client_min_messages") != ["error"]
+        )
+
+    @contextmanager
+    def _begin_script(self, statements: list[Statement]) -> Iterator[None]:
+        """Start the first transaction of ``statements``, so that the token can name its id."""
+        if not self.autocommit:
+            # A cursor sends the connection's BEGIN first.
+            psycopg.Cursor(self).execute("SHOW transaction_isolation", prepare=False).close()
+            self._prepare_for_snapshot(statements)
+            yield
+            return
+        self._prepare_for_snapshot(statements)
+        dispatch_notice = self.pgconn.notice_handler
+        has_begun = False
+
+        def filter_notice(notice: PGresult) -> None:
+            nonlocal has_begun
+            function = notice.error_field(DiagnosticField.SOURCE_FUNCTION)
+            if not has_begun and function == b"BeginTransactionBlock":
+                has_begun = True
+            elif dispatch_notice:
+                dispatch_notice(notice)
+
+        self.pgconn.notice_handler = filter_notice
+        try:
+            yield
+        except BaseException:
+            # A syntax error precedes the script's BEGIN.
+            if not has_begun and self._is_in_transaction():
+                self._execute_sql("ROLLBACK")
+            raise
+        finally:
+            self.pgconn.notice_handler = dispatch_notice
+
     def _store_token_before(
         self, statements: list[Statement], store_token: Callable[[str], None]
     ) -> None:
         """Store the token for ``statements``, which can commit, without changing their effect."""
         status, first = self.pgconn.transaction_status, statements[0]
+        has_id = status != TransactionStatus.IDLE and _commits_first_query(statements)
+        transaction_id_sql = _ASSIGNED_ID if has_id else _CURRENT_OR_NO_ID
         if status == TransactionStatus.INERROR:
             # The first statement discards the same work.
             has_savepoint = first.kind == Kind.ROLLBACK_TO_SAVEPOINT
             self._execute_sql(first.text if has_savepoint else "ROLLBACK AND CHAIN")
             try:
                 if not has_savepoint or self._prepare_for_snapshot(statements):
-                    store_token(_CURRENT_OR_NO_ID)
+                    store_token(transaction_id_sql)
             finally:
                 self._fail_transaction()
         elif status == TransactionStatus.IDLE or self._prepare_for_snapshot(statements):
-            store_token(_CURRENT_OR_NO_ID)
+            store_token(transaction_id_sql)
 
     def _prepare_for_snapshot(self, statements: list[Statement]) -> bool:
         """Run the leading LOCK and SET TRANSACTION of ``statements``, which then repeat them.
@@ -236,21 +358,17 @@ class TrackedConnection(psycopg.Connection[Row]):
         """
         if self._open_transaction.has_snapshot:
             return True
-        setup = list(
-            takewhile(lambda each: each.kind not in SNAPSHOT_KINDS | END_KINDS, statements)
-        )
-        while setup and not setup[-1].must_precede_snapshot():
-            setup.pop()
-        text = ";".join(each.text for each in setup if each.kind != Kind.SNAPSHOTLESS)
-        if any(
-            each.kind in SAVEPOINT_KINDS
-            or (each.words[0] != "lock" and _UNREPEATABLE_SETUP.search(each.text))
-            for each in setup
-        ):
+        setup = _list_setup(statements)
+        if not _is_repeatable_setup(setup):
             return all(
                 each.words[0] == "lock" for each in setup if each.must_precede_snapshot()
             ) and self._execute_sql("SHOW transaction_isolation")[0].startswith("read ")
-        if text:
+        # Within a transaction, such a BEGIN would only add a warning.
+        start_index = 0 if self._is_in_transaction() else 1
+        setup[start_index:] = [
+            each for each in setup[start_index:] if each.kind != Kind.BEGIN or _sets_mode(each)
+        ]
+        if text := ";".join(each.text for each in setup if each.kind != Kind.SNAPSHOTLESS):
             self._execute_sql(text)
         return True
 
@@ -355,7 +473,13 @@ class TrackedConnection(psycopg.Connection[Row]):
             self.pgconn.exec_(_FAILING_QUERY.encode())
 
     def _read_position(self, history_bits: int) -> Position:
-        row = self._execute_sql(_POSITION_QUERY)
+        self._last_position = None
+        row = self._end_position_row or self._execute_sql(_POSITION_QUERY)
+        self._end_position_row = None
+        self._last_position = self._parse_position(row, history_bits)
+        return self._last_position
+
+    def _parse_position(self, row: list[str], history_bits: int) -> Position:
         segment_name, lsn_text, run_id, is_asynchronous, replica_timeline = row
         lsn = int(lsn_text)
         if not segment_name:
@@ -398,14 +522,18 @@ class TrackedConnection(psycopg.Connection[Row]):
                     self.pgconn.notify_handler(notification)
         if result.status not in (ExecStatus.COMMAND_OK, ExecStatus.TUPLES_OK):
             raise psycopg.errors.error_from_result(result, self.info.encoding)
-        columns = range(result.nfields if result.ntuples else 0)
-        return [(result.get_value(0, column) or b"").decode() for column in columns]
+        return _decode_first_row(result)
 
 
 class TrackedCursor(psycopg.Cursor[Row]):
     """The cursor of a ``TrackedConnection``."""
 
     def execute(self, query: Any, *args: Any, **kwargs: Any) -> Self:
+        with (
+            suppress(_BlockRefusedError),
+            _require_tracked(self.connection)._track_statement(query, is_repeatable=True),
+        ):
+            return super().execute(query, *args, **kwargs)
         with _track_statement(self.connection, query):
             return super().execute(query, *args, **kwargs)
 
@@ -469,6 +597,11 @@ class TrackedServerCursor(psycopg.ServerCursor[Row]):
                 _require_tracked(self.connection)._record_fetch()
 
 
+def _decode_first_row(result: PGresult) -> list[str]:
+    columns = range(result.nfields if result.ntuples else 0)
+    return [(result.get_value(0, column) or b"").decode() for column in columns]
+
+
 def _require_tracked(connection: psycopg.Connection[Any]) -> TrackedConnection[Any]:
     if not isinstance(connection, TrackedConnection):
         raise psycopg.ProgrammingError("a tracked cursor needs a TrackedConnection")
@@ -506,6 +639,43 @@ def _split_query(query: Any, connection: psycopg.Connection[Any]) -> list[Statem
 def _can_leave_failure(statements: list[Statement]) -> bool:
     """Return whether a statement after the first can succeed in a failed transaction."""
     return len(statements) > 1 and statements[0].kind in END_KINDS | {Kind.ROLLBACK_TO_SAVEPOINT}
+
+
+def _list_setup(statements: list[Statement]) -> list[Statement]:
+    """Return the leading statements, up to the last one that must precede the first query."""
+    setup = list(takewhile(lambda each: each.kind not in SNAPSHOT_KINDS | END_KINDS, statements))
+    while setup and not setup[-1].must_precede_snapshot():
+        setup.pop()
+    return setup
+
+
+def _is_repeatable_setup(setup: list[Statement]) -> bool:
+    """Return whether ``setup`` can run again after a query."""
+    # The first of two modes would change the second back.
+    return sum(map(_sets_mode, setup)) <= 1 and not any(
+        each.kind in SAVEPOINT_KINDS
+        or (each.words[0] != "lock" and _UNREPEATABLE_SETUP.search(each.text))
+        for each in setup
+    )
+
+
+def _sets_mode(statement: Statement) -> bool:
+    """Return whether ``statement`` names an isolation level or an access mode."""
+    return (
+        statement.must_precede_snapshot()
+        and statement.words[0] != "lock"
+        and bool(_CHARACTERISTIC.search(statement.text))
+    )
+
+
+def _commits_first_query(statements: list[Statement]) -> bool:
+    """Return whether the first transaction that ends is committed after a query of its own."""
+    first = list(takewhile(lambda each: each.kind not in END_KINDS, statements))
+    return (
+        len(first) < len(statements)
+        and statements[len(first)].kind == Kind.COMMIT
+        and any(each.kind in SNAPSHOT_KINDS for each in first)
+    )
 
 
 def _can_share_block(statements: list[Statement]) -> bool:

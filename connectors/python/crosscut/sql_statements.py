@@ -56,6 +56,17 @@ _TOKEN_PATTERNS = {
     )
     for is_standard in (False, True)
 }
+# The others refuse a transaction block, have another effect in it, or write nothing.
+_BLOCK_KEYWORDS = frozenset(
+    {"create", "alter", "drop", "truncate", "grant", "revoke", "comment", "security", "refresh"}
+    | {"reassign", "import", "execute", "explain", "call", "do"}
+)
+# Comments, strings, and the clause of a temporary table.
+_INERT_TEXT = re.compile(r"--[^\n]*+|/\*.*?\*/|'[^']*+'|\bon\s+commit\b", re.IGNORECASE | re.DOTALL)
+_TRANSACTION_CONTROL = re.compile(r"(?:\b|spi_)(?:commit|rollback)\b", re.IGNORECASE)
+_CALL = re.compile(
+    r"""\bcall\b(?:\s+(?:(?:[\w$]++|"[^"]++")\.)*+([\w$]++|"[^"]++")\s*\()?""", re.IGNORECASE
+)
 _COMMENT_DELIMITER = re.compile(r"/\*|\*/")
 _LOWERCASE_ASCII = {code: code + ord("a") - ord("A") for code in range(ord("A"), ord("Z") + 1)}
 
@@ -78,6 +89,28 @@ class Statement:
             or self.words[0] == "lock"
             or (self.kind == Kind.SETUP and "transaction" in self.text.lower())
         )
+
+    def may_run_in_block(self) -> bool:
+        """Return whether the server runs this utility statement as usual in a block, or refuses."""
+        return self.words[0] in _BLOCK_KEYWORDS
+
+    def list_called_names(self) -> list[str]:
+        """Apply ``list_called_names`` to a CALL or DO."""
+        if self.words[0] == "do" and not any(word.startswith("$") for word in self.words):
+            # Without dollar quotes, the body itself is a string.
+            return list_called_names(self.text.replace("'", " "))
+        return list_called_names(self.text) if self.words[0] in ("call", "do") else []
+
+
+def list_called_names(body: str) -> list[str]:
+    """An empty name stands for an unrecognized procedure, or for a COMMIT or ROLLBACK."""
+    code = _INERT_TEXT.sub(" ", body)
+    if _TRANSACTION_CONTROL.search(code):
+        return [""]
+    return [
+        name[1:-1] if name.startswith('"') else name.translate(_LOWERCASE_ASCII)
+        for name in _CALL.findall(code)
+    ]
 
 
 def split_statements(sql: str, has_standard_strings: bool = True) -> list[Statement]:

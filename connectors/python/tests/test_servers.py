@@ -10,7 +10,7 @@ import threading
 import time
 import unittest
 import uuid
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any
 from unittest import mock
 
@@ -224,6 +224,60 @@ class ServerTest(unittest.TestCase):
                 self.assertEqual(row, (2 if index == 0 else 1,))
             ledger.rollback()
 
+    def test_autocommit_utility_statements_and_scripts_are_tracked(self) -> None:
+        """ApplicationTest finds no untracked commit of these."""
+        ledger = self.connect_ledger(autocommit=True)
+        for statement in (
+            "CREATE PROCEDURE pay(id text) LANGUAGE plpgsql"
+            " AS 'BEGIN INSERT INTO payment VALUES (id); /* The caller must commit. */ END'",
+            "CALL pay('python call')",
+            "DO $$ BEGIN CALL pay('python do'); END $$",
+            "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK payment; CALL pay('python begin'); END",
+            "DROP PROCEDURE pay",
+        ):
+            with self.subTest(statement):
+                ledger.execute(statement)
+                self.assert_only_position()
+
+    def test_autocommit_statements_have_the_results_of_psycopg(self) -> None:
+        def run_statement(connection: psycopg.Connection[Any], statement: str) -> list[object]:
+            outcome: list[object] = []
+            connection.add_notice_handler(lambda notice: outcome.append(notice.message_primary))
+            try:
+                outcome += [each.statusmessage for each in connection.execute(statement).results()]
+            except psycopg.Error as error:
+                outcome.append(error.sqlstate)
+            return [*outcome, connection.info.transaction_status]
+
+        for statement in (
+            "DROP INDEX CONCURRENTLY IF EXISTS absent",
+            "DO $$ BEGIN RAISE NOTICE 'once'; COMMIT; END $$",
+            "DO 'BEGIN RAISE NOTICE ''once''; COMMIT; END'",
+            "BEGIN; DROP TABLE IF EXISTS absent; COMMIT",
+            "BEGIN; BEGIN; SELECT 1 / 0; COMMIT",
+            "BEGIN; SELECT FROM; COMMIT",
+            "BEGIN; LOCK absent; SELECT 1; COMMIT",
+            "BEGIN READ ONLY; SET TRANSACTION READ WRITE; SELECT 1; COMMIT",
+        ):
+            with (
+                self.subTest(statement),
+                closing(psycopg.connect(os.environ["LEDGER_URL"], autocommit=True)) as plain,
+                closing(self.connect_ledger(autocommit=True)) as ledger,
+            ):
+                self.assertEqual(run_statement(ledger, statement), run_statement(plain, statement))
+
+    def test_autocommit_statement_reads_its_position_before_a_pooler_releases_it(self) -> None:
+        """KB2701. A pooler can send any message outside a transaction to another server."""
+        ledger = self.connect_ledger(autocommit=True)
+        other = self.connect_ledger(autocommit=True)
+        last_message = "SELECT query FROM pg_stat_activity WHERE pid = %s"
+        for statement, end in (("SELECT 1", "COMMIT;"), ("SELECT 1 / 0", "ROLLBACK;")):
+            with suppress(psycopg.errors.DivisionByZero):
+                ledger.execute(statement)
+            self.assert_only_position()
+            row = other.execute(last_message, [ledger.info.backend_pid]).fetchone()
+            self.assertRegex(str(row), end + " SELECT")
+
     def test_fetch_of_a_named_cursor_adds_a_position(self) -> None:
         ledger = self.connect_ledger()
         other = self.connect_ledger(autocommit=True)
@@ -246,6 +300,8 @@ class ServerTest(unittest.TestCase):
         self.assertEqual(ledger.execute("FETCH 1 FROM page").fetchone(), (1,))
 
         self.assert_only_position()
+        # The server refuses this once the transaction has a snapshot.
+        ledger.execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
 
     def test_notification_handler_runs_with_an_incomplete_token(self) -> None:
         ledger = self.connect_ledger(autocommit=True)

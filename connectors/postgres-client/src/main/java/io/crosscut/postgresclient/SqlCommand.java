@@ -45,6 +45,10 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
   }
 
   static final SqlCommand DATA = new SqlCommand(Kind.DATA, "");
+
+  /** Takes no snapshot, but a cursor WITH HOLD has rows of an earlier transaction. */
+  static final SqlCommand FETCH = new SqlCommand(Kind.DATA, "fetch");
+
   static final SqlCommand SETUP = new SqlCommand(Kind.SETUP, "");
   static final SqlCommand SNAPSHOTLESS = new SqlCommand(Kind.SNAPSHOTLESS, "");
   static final SqlCommand ROLLBACK = new SqlCommand(Kind.ROLLBACK, "");
@@ -53,11 +57,21 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
   private static final List<Kind> INNER_KINDS =
       List.of(Kind.PROCEDURE, Kind.DATA, Kind.SNAPSHOTLESS, Kind.SETUP);
 
-  /** Finds every way in which a body can end its transaction, also in a language's library. */
+  /** Finds the ways in which a body ends its transaction, also in a language's library. */
   private static final Pattern TRANSACTION_CONTROL =
+      Pattern.compile("(?:\\b|spi_)(?:commit|rollback)\\b", Pattern.CASE_INSENSITIVE);
+
+  /** Comments, strings, and the clause of a temporary table. */
+  private static final Pattern INERT_TEXT =
       Pattern.compile(
-          "commit|rollback|\\bcall\\b|\\bdo\\b(?!\\s+(?:nothing|update)\\b)",
-          Pattern.CASE_INSENSITIVE);
+          "--[^\\n]*+|/\\*.*?\\*/|'[^']*+'|\\bon\\s+commit\\b",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+  private static final Pattern CALL_KEYWORD =
+      Pattern.compile("\\bcall\\b", Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern CHARACTERISTIC =
+      Pattern.compile("isolation|read", Pattern.CASE_INSENSITIVE);
 
   /** The server refuses these after the transaction's first query, even if they change nothing. */
   private static final Pattern UNREPEATABLE_SETUP =
@@ -102,9 +116,33 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
         Kind.PROCEDURE, isQuoted(name) ? unquoteWord(name) : name.toLowerCase(Locale.ROOT));
   }
 
-  /** Returns false only if the procedure or DO block {@code body} cannot end its transaction. */
-  static boolean canBodyCommit(String body) {
-    return TRANSACTION_CONTROL.matcher(body).find();
+  /**
+   * Returns the names of the procedures that the procedure or DO block {@code body} calls. An empty
+   * name stands for an unrecognized one, or for the body's own COMMIT or ROLLBACK.
+   */
+  static List<String> listCalledNames(String body) {
+    String code = INERT_TEXT.matcher(body).replaceAll(" ");
+    if (TRANSACTION_CONTROL.matcher(code).find()) {
+      return List.of("");
+    }
+    return CALL_KEYWORD
+        .matcher(code)
+        .results()
+        .map(
+            call ->
+                CALLED_NAME.matcher(code).region(call.start(), code.length()).lookingAt()
+                    ? parseCall(code.substring(call.start())).argument
+                    : "")
+        .toList();
+  }
+
+  private static SqlCommand parseDoBlock(String text) {
+    // Without dollar quotes, the body itself is a string.
+    String body =
+        text.contains("$") && !text.strip().startsWith("'") ? text : text.replace('\'', ' ');
+    List<SqlCommand> calls =
+        listCalledNames(body).stream().map(name -> new SqlCommand(Kind.PROCEDURE, name)).toList();
+    return calls.isEmpty() ? DATA : combineStatements(calls);
   }
 
   /** Returns the effect of a script or batch, whose list {@link #appendTo} has built. */
@@ -157,6 +195,26 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
     return all.subList(0, endIndex);
   }
 
+  /** Returns whether {@link #listStatementsBeforeSnapshot} can run again after a query. */
+  boolean hasRepeatableSetup() {
+    List<SqlCommand> setup = listStatementsBeforeSnapshot();
+    // The first of two modes would change the second back.
+    return setup.stream().allMatch(SqlCommand::isRepeatableSetup)
+        && setup.stream().filter(SqlCommand::setsMode).count() <= 1;
+  }
+
+  /** Returns whether the first transaction that it ends is committed after a query of its own. */
+  boolean commitsFirstQuery() {
+    boolean hasQuery = false;
+    for (SqlCommand statement : listStatements()) {
+      if (statement.endsTransaction()) {
+        return hasQuery && statement.kind == Kind.COMMIT;
+      }
+      hasQuery |= statement.takesSnapshot();
+    }
+    return false;
+  }
+
   /** This and the following methods apply to a single statement. */
   boolean takesSnapshot() {
     return kind == Kind.DATA || kind == Kind.PROCEDURE;
@@ -179,8 +237,18 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
         || (!isLock() && setupSql.toLowerCase(Locale.ROOT).contains("transaction"));
   }
 
+  /** Returns whether it names an isolation level or an access mode. */
+  boolean setsMode() {
+    return setsCharacteristics() && CHARACTERISTIC.matcher(setupSql).find();
+  }
+
+  boolean setsMessageLevel() {
+    return setupSql.toLowerCase(Locale.ROOT).contains("client_min_messages")
+        || readWords(setupSql).equals(List.of("reset", "all"));
+  }
+
   /** Returns whether it can run before the transaction's first query, and again after it. */
-  boolean isRepeatableSetup() {
+  private boolean isRepeatableSetup() {
     return !changesSavepoints() && (isLock() || !UNREPEATABLE_SETUP.matcher(setupSql).find());
   }
 
@@ -200,7 +268,7 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
       case "begin", "start" -> createSetup(Kind.BEGIN, sql);
       case "lock", "reset", "show", "listen", "unlisten" -> createSetup(Kind.SETUP, sql);
       case "set" -> second.equals("constraints") ? SNAPSHOTLESS : createSetup(Kind.SETUP, sql);
-      // FETCH takes no snapshot either, but a cursor WITH HOLD has rows of an earlier transaction.
+      case "fetch", "move" -> FETCH;
       case "notify", "checkpoint" -> SNAPSHOTLESS;
       case "savepoint" -> new SqlCommand(Kind.SAVEPOINT, last);
       case "release" -> new SqlCommand(Kind.RELEASE_SAVEPOINT, last);
@@ -209,10 +277,7 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
               ? new SqlCommand(Kind.ROLLBACK_TO_SAVEPOINT, last)
               : second.equals("prepared") ? SETUP : ROLLBACK;
       case "call" -> parseCall(sql.substring(skipComments(sql, 0)));
-      case "do" ->
-          canBodyCommit(sql.substring(skipComments(sql, 0) + "do".length()))
-              ? new SqlCommand(Kind.PROCEDURE, "")
-              : DATA;
+      case "do" -> parseDoBlock(sql.substring(skipComments(sql, 0) + "do".length()));
       case "commit", "end" ->
           second.equals("prepared")
               ? new SqlCommand(Kind.COMMIT_PREPARED, last)

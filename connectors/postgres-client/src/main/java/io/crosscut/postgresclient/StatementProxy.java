@@ -124,7 +124,8 @@ final class StatementProxy extends JdbcProxy<Statement> {
               new CommitCanceler(Duration.ofSeconds(delegate.getQueryTimeout()));
           canceler = running;
           try {
-            return runExecution(command, new Execution(operation, repetition, isBatch, running));
+            return runExecution(
+                command, new Execution(operation, repetition, isBatch, running, delegate));
           } finally {
             canceler = null;
           }

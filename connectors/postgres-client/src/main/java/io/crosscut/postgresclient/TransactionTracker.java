@@ -1,6 +1,7 @@
 package io.crosscut.postgresclient;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyContext.PendingWrite;
@@ -10,6 +11,8 @@ import io.crosscut.postgresclient.SqlCommand.Kind;
 import io.crosscut.postgresclient.WalIdentity.PrecedingCommit;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -17,8 +20,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
+import org.postgresql.jdbc.AutoSave;
+import org.postgresql.jdbc.PgStatement;
+import org.postgresql.jdbc.PreferQueryMode;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLWarning;
 
 /**
  * Applies rule 24 to one connection: it stores the token before each commit, and reads the WAL
@@ -36,12 +46,14 @@ final class TransactionTracker {
    *
    * @param repetition runs it again after an error; null if that is impossible
    * @param isBatch whether its error reports all of its statements as failed
+   * @param statement receives the call's warnings; null for a call of another object
    */
   record Execution(
       Operation operation,
       @Nullable Operation repetition,
       boolean isBatch,
-      CommitCanceler canceler) {}
+      CommitCanceler canceler,
+      @Nullable Statement statement) {}
 
   /** A token that the WAL has before the application's own commit. */
   private record StoredToken(PendingWrite write, boolean isAsynchronous) {
@@ -59,6 +71,12 @@ final class TransactionTracker {
   /** Null in a transaction that has written nothing. */
   private static final String CURRENT_TRANSACTION_ID =
       "pg_catalog.pg_current_xact_id_if_assigned()::pg_catalog.xid";
+
+  private static final String ASSIGNED_TRANSACTION_ID =
+      "pg_catalog.pg_current_xact_id()::pg_catalog.xid";
+
+  /** The driver's errors for a missing parameter, a closed statement and a wrong method. */
+  private static final List<String> UNSENT_ERROR_STATES = List.of("22023", "55000", "42809");
 
   private static final String NO_TRANSACTION_ID = "'0'::pg_catalog.xid";
 
@@ -78,6 +96,9 @@ final class TransactionTracker {
 
   /** True while a transaction manager, and not the application, ends the transaction. */
   private volatile boolean isManaged;
+
+  /** The newest one that was read; null if a commit without a position can have followed it. */
+  private volatile @Nullable PositionDependency lastPosition;
 
   TransactionTracker(
       DriverSession session,
@@ -118,7 +139,8 @@ final class TransactionTracker {
                     operation,
                     isRepeatable ? operation : null,
                     /* isBatch= */ false,
-                    new CommitCanceler(Duration.ZERO))));
+                    new CommitCanceler(Duration.ZERO),
+                    /* statement= */ null)));
   }
 
   /** Requires {@link #runExclusively}. */
@@ -137,7 +159,9 @@ final class TransactionTracker {
     return switch (command.kind()) {
       case DATA, SNAPSHOTLESS, PROCEDURE -> {
         if (!isAutoCommitting()) {
-          yield runAndRecord(command, null, operation);
+          yield command.equals(SqlCommand.FETCH) && !transaction.hasSnapshot()
+              ? runHeldFetch(operation)
+              : runAndRecord(command, null, operation);
         }
         yield ProcedureInspector.canCommit(session, command)
             ? runAfterToken(command, NO_TRANSACTION_ID, operation)
@@ -190,7 +214,7 @@ final class TransactionTracker {
     if (failure == null) {
       boolean hasStoredToken = reply.getRowCount() > 1;
       PositionDependency position =
-          identity.parsePosition(
+          parsePosition(
               reply.getLastRow(), hasStoredToken ? readCommitMode(reply) : PrecedingCommit.NONE);
       if (hasStoredToken) {
         write.recordAcknowledgement(position);
@@ -248,6 +272,7 @@ final class TransactionTracker {
     lock.lock();
     try {
       this.isManaged = isManaged;
+      lastPosition = null;
       readState();
     } finally {
       lock.unlock();
@@ -260,6 +285,7 @@ final class TransactionTracker {
 
   /** Notes that the application can get replies that the wrapper does not see (rule 22). */
   void recordOmission() {
+    lastPosition = null;
     contexts.get().recordOmission();
   }
 
@@ -331,6 +357,22 @@ final class TransactionTracker {
     throw failure;
   }
 
+  /**
+   * Runs a FETCH before its transaction's first query. Its cursor is then one WITH HOLD, whose rows
+   * precede any position since its commit.
+   */
+  private @Nullable Object runHeldFetch(Operation operation) throws SQLException {
+    PositionDependency position = lastPosition;
+    if (position == null && session.getTransactionState() == TransactionState.IDLE) {
+      position = readPosition();
+    }
+    if (position == null) {
+      return runAndRecord(SqlCommand.FETCH, null, operation);
+    }
+    contexts.get().addDependency(position);
+    return runAndReadPositionOnError(SqlCommand.SNAPSHOTLESS, operation);
+  }
+
   /** Runs several statements, some of which control the transaction. */
   private @Nullable Object runScript(SqlCommand script, Execution execution) throws SQLException {
     Operation operation = execution.operation;
@@ -347,7 +389,13 @@ final class TransactionTracker {
         script.hasStatement(SqlCommand::commitsTransaction)
             || (script.hasStatement(SqlCommand::takesSnapshot)
                 && (isAutoCommitting() || script.hasStatement(SqlCommand::endsTransaction)));
-    String transactionIdSql = "COALESCE(" + CURRENT_TRANSACTION_ID + ", " + NO_TRANSACTION_ID + ")";
+    if (state == TransactionState.IDLE && beginScript(script, execution)) {
+      return runAfterToken(script, ASSIGNED_TRANSACTION_ID, createBegunScript(execution));
+    }
+    String transactionIdSql =
+        state != TransactionState.IDLE && script.commitsFirstQuery()
+            ? ASSIGNED_TRANSACTION_ID
+            : "COALESCE(" + CURRENT_TRANSACTION_ID + ", " + NO_TRANSACTION_ID + ")";
     // If the token's query would take the snapshot too early, the commit counts as untracked.
     if (!canCommit || !prepareForSnapshot(script, execution)) {
       return runAndRecord(script, null, operation);
@@ -370,6 +418,103 @@ final class TransactionTracker {
   }
 
   /**
+   * Starts the first transaction of {@code script}, so that the token can name its id. Returns
+   * false if that could change the script's effect.
+   */
+  private boolean beginScript(SqlCommand script, Execution execution) throws SQLException {
+    BaseConnection connection = session.getConnection();
+    if (execution.isBatch
+        || execution.statement == null
+        || !execution.statement.isWrapperFor(PgStatement.class)
+        || !script.commitsFirstQuery()
+        || !script.hasRepeatableSetup()
+        // In this mode the driver can continue after an error, which a failed setup would prevent.
+        || (connection.getPreferQueryMode() == PreferQueryMode.SIMPLE
+            && script.listStatementsBeforeSnapshot().stream()
+                .anyMatch(statement -> statement.kind() != Kind.BEGIN))) {
+      return false;
+    }
+    if (!connection.getAutoCommit()) {
+      session.execute(connection.hintReadOnly() ? "BEGIN READ ONLY" : "BEGIN").requireSuccess();
+    } else if (script.listStatements().get(0).kind() != Kind.BEGIN
+        // Within a transaction, autosave would undo a failed script.
+        || connection.getQueryExecutor().getAutoSave() != AutoSave.NEVER
+        // Only its warning shows that the script's own BEGIN has run.
+        || script.listStatementsBeforeSnapshot().stream().anyMatch(SqlCommand::setsMessageLevel)
+        || session.execute("SHOW client_min_messages").getLastRow().get(0).equals("error")) {
+      return false;
+    }
+    runSetup(script, execution);
+    return true;
+  }
+
+  /** Follows {@link #beginScript}. The result ends the transaction if the script does not start. */
+  private Operation createBegunScript(Execution execution) throws SQLException {
+    boolean repeatsBegin = session.getConnection().getAutoCommit();
+    PgStatement statement = requireNonNull(execution.statement).unwrap(PgStatement.class);
+    return () -> {
+      try {
+        Object result = execution.operation.run();
+        if (repeatsBegin) {
+          removeBeginWarning(statement);
+        }
+        return result;
+      } catch (SQLException e) {
+        boolean isUnsent =
+            e instanceof PSQLException failure
+                && failure.getServerErrorMessage() == null
+                && UNSENT_ERROR_STATES.contains(String.valueOf(e.getSQLState()));
+        // In the simple protocol, a syntax error precedes the script's BEGIN.
+        if (isUnsent || (repeatsBegin && !statement.isClosed() && !removeBeginWarning(statement))) {
+          session.execute("ROLLBACK");
+        }
+        throw e;
+      }
+    };
+  }
+
+  /** Returns whether {@code statement} had the warning of a BEGIN within a transaction. */
+  private static boolean removeBeginWarning(PgStatement statement) throws SQLException {
+    boolean isFound = false;
+    SQLWarning first = statement.getWarnings();
+    statement.clearWarnings();
+    for (SQLWarning each = first; each != null; each = each.getNextWarning()) {
+      if (each instanceof PSQLWarning warning) {
+        if (!isFound
+            && "BeginTransactionBlock".equals(warning.getServerErrorMessage().getRoutine())) {
+          isFound = true;
+        } else {
+          statement.addWarning(new PSQLWarning(warning.getServerErrorMessage()));
+        }
+      }
+    }
+    return isFound;
+  }
+
+  /** Runs the statements of {@code script} that must precede its snapshot. */
+  private void runSetup(SqlCommand script, Execution execution) throws SQLException {
+    List<SqlCommand> setup = script.listStatementsBeforeSnapshot();
+    boolean isIdle = session.getTransactionState() == TransactionState.IDLE;
+    String[] texts =
+        IntStream.range(0, setup.size())
+            // Within a transaction, such a BEGIN would only add a warning.
+            .filter(
+                index ->
+                    (isIdle && index == 0)
+                        || setup.get(index).kind() != Kind.BEGIN
+                        || setup.get(index).setsMode())
+            .mapToObj(index -> setup.get(index).setupSql())
+            .filter(sql -> !sql.isEmpty())
+            .toArray(String[]::new);
+    if (texts.length > 0) {
+      execution
+          .canceler
+          .runCommit(session.getConnection(), () -> session.execute(texts))
+          .requireSuccess();
+    }
+  }
+
+  /**
    * Runs the leading LOCK and SET TRANSACTION of {@code script}, which then repeats them. Returns
    * false if a query of the wrapper would still change their effect.
    */
@@ -380,16 +525,8 @@ final class TransactionTracker {
       return true;
     }
     // After an error, only the driver's own call would clear a batch.
-    if (!execution.isBatch && setup.stream().allMatch(SqlCommand::isRepeatableSetup)) {
-      String[] texts =
-          setup.stream()
-              .map(SqlCommand::setupSql)
-              .filter(sql -> !sql.isEmpty())
-              .toArray(String[]::new);
-      execution
-          .canceler
-          .runCommit(session.getConnection(), () -> session.execute(texts))
-          .requireSuccess();
+    if (!execution.isBatch && script.hasRepeatableSetup()) {
+      runSetup(script, execution);
       return true;
     }
     if (setup.stream().anyMatch(SqlCommand::setsCharacteristics)) {
@@ -427,7 +564,7 @@ final class TransactionTracker {
       try {
         // The operation can have read more after its last commit.
         stored.write.recordAcknowledgement(
-            identity.parsePosition(
+            parsePosition(
                 session.execute(WalIdentity.POSITION_QUERY).getLastRow(),
                 stored.isAsynchronous ? PrecedingCommit.ASYNCHRONOUS : PrecedingCommit.NONE));
       } catch (SQLException e) {
@@ -496,7 +633,7 @@ final class TransactionTracker {
     }
     DriverSession.Reply reply =
         session.execute("SELECT " + CURRENT_TRANSACTION_ID, WalIdentity.POSITION_QUERY);
-    contexts.get().addDependency(identity.parsePosition(reply.getLastRow(), PrecedingCommit.NONE));
+    contexts.get().addDependency(parsePosition(reply.getLastRow(), PrecedingCommit.NONE));
     // The server can split SQL differently, such as without standard_conforming_strings.
     if (reply.getFirstRow().get(0).isEmpty()) {
       session.execute(formatRewind(Optional.empty())).requireSuccess();
@@ -545,8 +682,14 @@ final class TransactionTracker {
   private PositionDependency readPosition(String... precedingStatements) throws SQLException {
     List<String> statements = new ArrayList<>(List.of(precedingStatements));
     statements.add(WalIdentity.POSITION_QUERY);
-    return identity.parsePosition(
+    return parsePosition(
         session.execute(statements.toArray(String[]::new)).getLastRow(), PrecedingCommit.NONE);
+  }
+
+  private PositionDependency parsePosition(List<String> row, PrecedingCommit commit) {
+    PositionDependency position = identity.parsePosition(row, commit);
+    lastPosition = position;
+    return position;
   }
 
   /** Requires that {@code reply} starts with a row of {@link #formatTokenQuery}. */

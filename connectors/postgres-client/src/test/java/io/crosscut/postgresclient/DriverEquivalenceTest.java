@@ -167,11 +167,13 @@ class DriverEquivalenceTest {
         "COMMIT AND CHAIN",
         "COMMIT; BEGIN",
         "NOTIFY channel",
+        "FETCH 1 FROM page",
         "SAVEPOINT s; SET LOCAL work_mem = '2MB'"
       })
   void lockBeforeTheFirstQueryGivesTheNewestData(String sql) throws SQLException {
     try (Connection connection = createWrappedDataSource().getConnection()) {
       runSql(connection, "SET default_transaction_isolation = 'repeatable read'");
+      runSql(connection, "DECLARE page CURSOR WITH HOLD FOR SELECT 1");
       connection.setAutoCommit(false);
       runSql(connection, sql);
       primary.executeSql("UPDATE account SET balance = 90");

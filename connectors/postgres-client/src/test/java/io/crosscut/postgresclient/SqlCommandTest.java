@@ -31,7 +31,7 @@ class SqlCommandTest {
           CALL archive_rows(?)                             | PROCEDURE             | archive_rows
           /* call a() */ CALL ledger."Close Day" ()        | PROCEDURE             | Close Day
           DO $$ BEGIN DELETE FROM t; END $$                | DATA                  | ``
-          DO $$ BEGIN CALL archive_rows(1); END $$         | PROCEDURE             | ``
+          DO $$ BEGIN CALL archive_rows(1); END $$         | PROCEDURE             | archive_rows
           DO $$ BEGIN COMMIT; END $$                       | PROCEDURE             | ``
           BEGIN; INSERT INTO t VALUES (1); COMMIT          | SCRIPT                | ``
           """)

@@ -21,6 +21,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import org.postgresql.copy.CopyOut;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.xa.PGXADataSource;
 
@@ -241,17 +243,82 @@ class TrackingDataSourceTest {
   @ValueSource(
       strings = {
         "CALL pay_once()",
+        "CALL pay_indirectly()",
+        "DO $$ BEGIN CALL pay_indirectly(); END $$",
+        "BEGIN; INSERT INTO payment VALUES (1); COMMIT",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE; LOCK payment; INSERT INTO payment VALUES (1); END",
         "DO $$ BEGIN INSERT INTO payment VALUES (1) ON CONFLICT (id) DO NOTHING; END $$",
         "SET work_mem = '2MB'; INSERT INTO payment VALUES (1)"
       })
   void autocommitCallThatDoesNotCommitIsTracked(String sql) throws SQLException {
     primary.executeSql(
         "CREATE OR REPLACE PROCEDURE pay_once() LANGUAGE plpgsql"
-            + " AS 'BEGIN INSERT INTO payment VALUES (1); END'");
+            + " AS 'BEGIN INSERT INTO payment VALUES (1); END'",
+        """
+        CREATE OR REPLACE PROCEDURE pay_indirectly() LANGUAGE plpgsql AS $$
+          DECLARE committed_at timestamp; -- The caller must commit.
+          BEGIN RAISE DEBUG 'nothing to do, so no rollback'; CALL pay_once(); END $$\
+        """);
 
     executeSql(sql);
 
     assertTrackedCommit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scriptThatMakesTheFirstWriteAndCommitsIsTracked(boolean isOpen) throws SQLException {
+    connection.setAutoCommit(false);
+    if (isOpen) {
+      executeSql("SELECT 1");
+    }
+
+    executeSql("INSERT INTO payment VALUES (1); COMMIT");
+
+    assertTrackedCommit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"extended", "simple"})
+  void begunScriptHasTheDriversWarningsAndTransactionState(String queryMode) throws SQLException {
+    PGSimpleDataSource dataSource = primary.createDataSource(APPLICATION_USER);
+    dataSource.setProperty("preferQueryMode", queryMode);
+    for (String script :
+        List.of(
+            "BEGIN; DROP TABLE IF EXISTS absent; COMMIT",
+            "BEGIN; BEGIN; SELECT 1 / 0; COMMIT",
+            "BEGIN; SELECT FROM; COMMIT",
+            "BEGIN; SELECT ?; COMMIT",
+            "LOCK absent; SELECT 1; COMMIT",
+            "SELECT ?; COMMIT",
+            "BEGIN READ ONLY; SET TRANSACTION READ WRITE; SELECT 1; COMMIT")) {
+      for (boolean isAutoCommit : List.of(true, false)) {
+        try (Connection plain = dataSource.getConnection();
+            Connection wrapped = wrapDataSource(dataSource)) {
+          assertThat(describeOutcome(wrapped, script, isAutoCommit))
+              .as("%s with autocommit %b", script, isAutoCommit)
+              .isEqualTo(describeOutcome(plain, script, isAutoCommit));
+        }
+      }
+    }
+  }
+
+  private static List<String> describeOutcome(Connection target, String sql, boolean isAutoCommit)
+      throws SQLException {
+    List<String> outcome = new ArrayList<>();
+    target.setAutoCommit(isAutoCommit);
+    try (PreparedStatement statement = target.prepareStatement(sql)) {
+      try {
+        statement.execute();
+      } catch (SQLException e) {
+        outcome.add(e.getSQLState());
+      }
+      for (SQLWarning each = statement.getWarnings(); each != null; each = each.getNextWarning()) {
+        outcome.add(each.getMessage());
+      }
+    }
+    outcome.add(target.unwrap(BaseConnection.class).getTransactionState().name());
+    return outcome;
   }
 
   @Test
@@ -481,7 +548,7 @@ class TrackingDataSourceTest {
       strings = {
         "CREATE INDEX CONCURRENTLY ON payment (code)",
         "DO $$ BEGIN INSERT INTO payment VALUES (1); COMMIT; END $$",
-        "BEGIN; INSERT INTO payment VALUES (1); COMMIT"
+        "BEGIN; INSERT INTO payment VALUES (1); COMMIT; BEGIN; DELETE FROM payment; COMMIT"
       })
   void statementThatCommitsByItselfFollowsItsToken(String sql) throws SQLException {
     executeSql(sql);

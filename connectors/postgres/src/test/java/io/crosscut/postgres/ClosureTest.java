@@ -11,6 +11,7 @@ import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
 import io.crosscut.externalclient.StreamIds;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.postgres.source.PostgresSource;
 import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.servers.postgres.PostgresCluster;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests what closure rounds need: tokens, untracked commits, extensions and repeatable deltas. */
 class ClosureTest {
@@ -85,6 +88,23 @@ class ClosureTest {
             position.streamId(),
             position.computeRunStreamId(),
             StreamIds.computeRunStreamId(position.streamId(), 0));
+  }
+
+  /** The WAL names no session, so it cannot link those commits to the token before them. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX CONCURRENTLY ON payment (note)",
+        "DO $$ BEGIN INSERT INTO payment VALUES (1); COMMIT; END $$",
+        "BEGIN; INSERT INTO payment VALUES (1); COMMIT; BEGIN; DELETE FROM payment; COMMIT"
+      })
+  @KnownBug(ids = "KB1005", failure = "untracked commits")
+  void statementWithSeveralTransactionsIsTracked(String sql) throws Exception {
+    try (TrackedClient client = new TrackedClient(server)) {
+      client.executeSql(sql);
+    }
+
+    assertThat(backup.saveCutAndReadDependencies().untrackedCount).as("untracked commits").isZero();
   }
 
   @Test

@@ -171,8 +171,8 @@ class ApplicationTest {
         .doesNotContain("unread", "python/deleted");
     assertThat(content.rows()).contains("example", "python block", "python copy");
     assertThat(content.messages()).endsWith("python message", "python transaction", "example");
-    // Three scripts commit a transaction that had no id when their token was stored.
-    assertUntrackedCountsRise(countsBefore, causes.size(), 3, 0);
+    // Two scripts commit their second transaction, which had no id when their token was stored.
+    assertUntrackedCountsRise(countsBefore, causes.size(), 2, 0);
   }
 
   @Test
