@@ -10,3 +10,7 @@ The promotion of a server that the agent cannot reach therefore stays unnoticed;
 **Test.** `FailoverTest.deposedPrimaryWithAnotherSynchronousReplicaGetsNoFurtherMarker` stops the agent's clock, so that no poll hides the race.
 
 **Cost.** A query on each replica for each proposal, which waits for up to two round trips of the slowest one, concurrently with its commit.
+
+**The remainder has no fix.** Take two executions in which a replica becomes unreachable for the agent. In one it has failed, and in the other it was promoted. The old primary loses its WAL sender in both, and no message
+reaches the agent from anywhere else. So the agent acts equally: it either stops the cuts whenever one replica is down, or continues with a deposed primary. Only the failover manager knows, and it must fence.
+`FailoverTest.deposedPrimaryGetsNoMarkerWhileItsSuccessorIsUnreachable` is expected to fail.

@@ -1,7 +1,5 @@
 package io.crosscut.postgres;
 
-import java.nio.file.NoSuchFileException;
-import java.util.stream.Collectors;
 import io.crosscut.connector.Connector;
 import io.crosscut.connector.audit.RecoverySupport;
 import io.crosscut.connector.config.ClusterView;
@@ -29,11 +27,13 @@ import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.postgresclient.PostgresTokens;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Backs up an unmodified PostgreSQL server physically: a base backup, and then its WAL. */

@@ -90,7 +90,9 @@ class ChangedSettingsTest {
 
     Path copy = backup.restoreCut(backup.seedSource());
 
-    assertThat(copy.resolve("postgresql.auto.conf")).doesNotExist();
+    assertThat(copy.resolve("postgresql.auto.conf"))
+        .content()
+        .matches("crosscut\\.restored_at = '.*'\n");
     assertThat(copy.resolve("crosscut-recovery.conf")).content().contains("restore_command");
   }
 

@@ -1,6 +1,5 @@
 package io.crosscut.postgres;
 
-import io.crosscut.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.crosscut.connector.external.WaitSupport.Presence;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Clock;
 import io.crosscut.platform.system.SystemDisk;
 import io.crosscut.postgres.source.PostgresSource;

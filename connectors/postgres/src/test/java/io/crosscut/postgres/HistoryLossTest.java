@@ -12,7 +12,9 @@ import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.ExternalDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.system.SystemDisk;
+import io.crosscut.postgres.source.PostgresSource;
 import io.crosscut.postgres.wal.Lsn;
 import io.crosscut.postgres.wal.WalPosition;
 import io.crosscut.servers.Commands;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server crashes, returns with an old disk, discards its backlog, or has damaged data. */
 class HistoryLossTest {
@@ -189,6 +192,24 @@ class HistoryLossTest {
     assertThat(backup.source.extendMarker(backup.proposeMarker(), lost).missing()).isEqualTo(lost);
   }
 
+  /** The server keeps no trace of that crash. */
+  @Test
+  @KnownBug(ids = "KB2303", failure = "missing dependencies")
+  void commitThatACrashLostIsMissingAfterItsWalIsDiscardedAndARestart() throws Exception {
+    backup.source.close();
+    List<ExternalDependency> lost = List.of(loseCommitInACrash());
+    recycleSegments(4);
+    server.stop();
+    server.start();
+    assertThatThrownBy(backup::replaceAgent).isInstanceOf(SourceTrimmedException.class);
+
+    backup.seedWithoutLoss();
+
+    assertThat(backup.source.extendMarker(backup.proposeMarker(), lost).missing())
+        .as("missing dependencies")
+        .isEqualTo(lost);
+  }
+
   @Test
   void discardedPositionOfAnUnseenRunNeitherFlagsNorHidesALaterRead() throws Exception {
     backup.source.reconnect();
@@ -332,6 +353,40 @@ class HistoryLossTest {
         .isEqualTo(Presence.UNVERIFIABLE);
     assertThat(backup.source.extendMarker(proposal, List.of(lost)).unverifiable())
         .containsExactly(lost);
+  }
+
+  /** KB2734. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskIsADivergenceAlsoIfTheServerHasDiscardedTheMarkersWal(boolean isImageOfACrash)
+      throws Exception {
+    backup.source.reconnect();
+    Path image = directory.resolve("image");
+    if (isImageOfACrash) {
+      server.close();
+    } else {
+      server.stop();
+    }
+    Commands.runCommand(
+        new ProcessBuilder("cp", "-a", server.getDataDirectory().toString(), image.toString()),
+        Duration.ofMinutes(5));
+    server.start();
+    // Only one kind of evidence exists in each case: the recovery's end, or the transaction ids.
+    for (int index = 0; index < (isImageOfACrash ? 1 : 20); index++) {
+      backup.saveCut();
+    }
+    backup.source.close();
+    server.close();
+    new SystemDisk().deleteRecursively(server.getDataDirectory());
+    Files.move(image, server.getDataDirectory());
+    server.start();
+    recycleSegments(5);
+
+    try (PostgresSource next = backup.createSource()) {
+      assertThatThrownBy(() -> next.openSuccessorSnapshot(backup.lastMarker))
+          .isInstanceOf(SourceDivergedException.class)
+          .hasMessageContaining("has restarted from before");
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.platform.Address;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ForwardingDisk;
 import io.crosscut.platform.codec.ByteWriter;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -401,6 +403,50 @@ class RestoreTest {
       assertThat(copy.getDataDirectory().resolve("postgresql.conf.production"))
           .content()
           .contains("archive_command");
+    }
+  }
+
+  /** KB2732 and KB2733. */
+  @Test
+  void resumedPromotionHasItsNewPortAndNoTimelineOfTheDroppedHistory() throws Exception {
+    List<byte[]> records = backup.listRecords(backup.seedSource());
+    Path output = backup.createOutputDirectory();
+    try (RestoreTarget target = TestBackup.openTarget(output)) {
+      SourceWriter writer = backup.openWriter(target);
+      TestBackup.commitBatch(writer, records, new byte[0]);
+      writer.syncRecords();
+      for (int port : List.of(1111, 2222)) {
+        PostgresConfig config =
+            TestBackup.createConfig(
+                cluster, List.of(new Address("127.0.0.1", port)), directory, 60_000);
+        target.completeRestore(new TestBackup.View(backup.view.clusterId(), List.of(config), 2));
+      }
+    }
+
+    try (PostgresServer copy = cluster.startCopy(output.resolve(TestBackup.SOURCE_NAME));
+        TrackedClient client = new TrackedClient(copy)) {
+      SoftAssertions.assertSoftly(
+          softly -> {
+            softly
+                .assertThat(copy.getDataDirectory().resolve("postgresql.conf"))
+                .content()
+                .contains("port = 2222");
+            softly.assertThat(copy.getDataDirectory().resolve("pg_wal/00000012.history")).exists();
+          });
+      PostgresConfig config =
+          TestBackup.createConfig(cluster, List.of(copy.getAddress()), directory, 60_000);
+      try (TestBackup next = new TestBackup(cluster, directory, config)) {
+        next.seedSource();
+        PositionDependency kept = client.executeSql("INSERT INTO payment VALUES (1)");
+        PositionDependency dropped =
+            new PositionDependency(kept.streamId(), 7L << 33 | 2, kept.position());
+
+        assertThat(next.source.extendMarker(next.proposeMarker(), List.of(kept, dropped)).missing())
+            .containsExactly(dropped);
+        try (PostgresServer secondCopy = next.startCopy(next.saveCut())) {
+          assertThat(countPayments(secondCopy)).isEqualTo("1");
+        }
+      }
     }
   }
 

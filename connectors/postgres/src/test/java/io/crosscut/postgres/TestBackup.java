@@ -38,10 +38,15 @@ import java.util.UUID;
 final class TestBackup implements Closeable {
   static final String SOURCE_NAME = "ledger";
 
-  record View(UUID clusterId, List<? extends SourceConfig> sources) implements ClusterView {
+  record View(UUID clusterId, List<? extends SourceConfig> sources, int timeline)
+      implements ClusterView {
+    View(UUID clusterId, List<? extends SourceConfig> sources) {
+      this(clusterId, sources, 1);
+    }
+
     @Override
     public int getTimeline() {
-      return 1;
+      return timeline;
     }
 
     @Override

@@ -12,6 +12,7 @@ public final class TarExtractor {
   private static final int SIZE_OFFSET = 124;
   private static final int SIZE_BYTES = 12;
   private static final int TYPE_OFFSET = 156;
+  private static final String LINK_DIRECTORY = "pg_tblspc/";
 
   private final BaseFiles directory;
   private final String pathPrefix;
@@ -46,6 +47,13 @@ public final class TarExtractor {
 
   private void startEntry() throws IOException {
     String name = readField(0, NAME_BYTES).replaceFirst("^\\./", "").replaceFirst("/$", "");
+    if (pathPrefix.isEmpty() && name.startsWith(LINK_DIRECTORY) && header.get(TYPE_OFFSET) != '2') {
+      // A recovery refuses a tablespace that is a directory there, and not a link.
+      if (name.indexOf('/', LINK_DIRECTORY.length()) < 0) {
+        directory.createDirectory(BackupDirectory.TABLESPACE_DIRECTORY);
+      }
+      name = BackupDirectory.TABLESPACE_DIRECTORY + "/" + name.substring(LINK_DIRECTORY.length());
+    }
     fileBytes = 0;
     fileOffset = 0;
     switch (header.get(TYPE_OFFSET)) {
@@ -59,7 +67,7 @@ public final class TarExtractor {
         directory.writeFile(filePath, 0, ByteBuffer.allocate(0));
       }
       case '5' -> directory.createDirectory(pathPrefix + name);
-      default -> {} // The end of the archive.
+      default -> {} // A link, or the end of the archive.
     }
   }
 

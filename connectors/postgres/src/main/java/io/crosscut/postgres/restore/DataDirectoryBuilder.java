@@ -1,6 +1,6 @@
 package io.crosscut.postgres.restore;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crosscut.connector.source.RebuildOrigin;
@@ -17,10 +17,15 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +39,16 @@ import org.jspecify.annotations.Nullable;
 final class DataDirectoryBuilder {
   private static final String RECOVERY_FILE = "crosscut-recovery.conf";
   private static final String SEQUENCE_DIRECTORY = "crosscut-sequences";
+  private static final String TIMELINES_FILE = "crosscut-skipped-timelines";
   private static final String ORIGINAL_SUFFIX = ".production";
+
+  private static final int TIMELINES_PER_PROMOTION = 16;
+
+  /** The recovery starts a shell for each skipped timeline. */
+  private static final int PROMOTION_CYCLE_LENGTH = 32;
+
+  private static final Pattern ADDRESS_PATTERN =
+      Pattern.compile("(?m)^listen_addresses = '.*'\\nport = \\d+$");
 
   /** They can name production's data directory, tablespaces, WAL archive and primary. */
   private static final List<String> RENAMED_FILES =
@@ -57,7 +71,9 @@ final class DataDirectoryBuilder {
     files = backup.getFilesDirectory();
   }
 
-  void buildAt(Path dataDirectory, Address address, @Nullable RebuildOrigin origin)
+  /** {@code backupTimeline} is that of the backup in which the copy continues. */
+  void buildAt(
+      Path dataDirectory, Address address, int backupTimeline, @Nullable RebuildOrigin origin)
       throws IOException {
     backup.extractBase();
     // An extended marker can name a timeline that starts after it.
@@ -72,6 +88,7 @@ final class DataDirectoryBuilder {
                 TimelineHistory.RESTORE_SETTING,
                 TimelineHistory.formatRestoreSetting(history.timeline(), backup.getWalEndLsn()),
                 origin == null ? "" : PostgresRebuild.formatSetting(origin)));
+    writeSkippedTimelines(history.timeline(), backupTimeline);
     writeSequences();
     writeOmissions(wal);
     linkTablespaces(dataDirectory);
@@ -122,8 +139,7 @@ final class DataDirectoryBuilder {
     return """
     # Written by 'crosscut restore'. Production's settings are in the *%s files, if they were
     # in its data directory.
-    listen_addresses = '%s'
-    port = %d
+    %s
     unix_socket_directories = '/tmp'
 
     # A subscription would take its changes from production's publisher. Raise this after a failover.
@@ -132,24 +148,63 @@ final class DataDirectoryBuilder {
     include_if_exists = '%s'
 
     """
-        .formatted(ORIGINAL_SUFFIX, address.host(), address.port(), RECOVERY_FILE);
+        .formatted(ORIGINAL_SUFFIX, formatAddress(address), RECOVERY_FILE);
+  }
+
+  private static String formatAddress(Address address) {
+    return "listen_addresses = '%s'\nport = %d".formatted(address.host(), address.port());
+  }
+
+  /** A resumed restore allocates new ports, also for the directories that it has completed. */
+  static void updateAddress(Disk disk, Path dataDirectory, Address address) throws IOException {
+    Path file = dataDirectory.resolve("postgresql.conf");
+    if (!disk.exists(dataDirectory.resolve(RECOVERY_FILE))) {
+      return;
+    }
+    String text = Files.readString(file, ISO_8859_1);
+    String newText =
+        ADDRESS_PATTERN
+            .matcher(text)
+            .replaceFirst(Matcher.quoteReplacement(formatAddress(address)));
+    if (!newText.equals(text)) {
+      AtomicFiles.replace(disk, file, ISO_8859_1.encode(newText));
+    }
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    Files.setOwner(file, Files.getOwner(dataDirectory));
   }
 
   private static String formatRecoverySettings(long timeline) {
     return """
     # The first start replays pg_wal, refuses connections until the cut, and deletes this file.
     hot_standby = off
-    restore_command = 'false'
+    restore_command = 'grep -qx %%f %4$s && : > %%p'
     recovery_target_timeline = '%d'
-    recovery_end_command = 'sh %s/install.sh && rm -r %2$s %3$s'
+    recovery_end_command = 'sh %s/install.sh && rm -r %2$s %3$s %4$s'
     """
-        .formatted(timeline, SEQUENCE_DIRECTORY, RECOVERY_FILE);
+        .formatted(timeline, SEQUENCE_DIRECTORY, RECOVERY_FILE, TIMELINES_FILE);
+  }
+
+  /**
+   * The server takes the first timeline for which {@code restore_command} finds no history file.
+   * The history that a promotion drops can have used the next ones, whose positions must be
+   * missing.
+   */
+  private void writeSkippedTimelines(long timeline, int backupTimeline) throws IOException {
+    int count =
+        backupTimeline <= 1
+            ? 0
+            : TIMELINES_PER_PROMOTION * (1 + (backupTimeline - 2) % PROMOTION_CYCLE_LENGTH);
+    writeFile(
+        TIMELINES_FILE,
+        LongStream.rangeClosed(timeline + 1, timeline + count)
+            .mapToObj("%08X.history\n"::formatted)
+            .collect(Collectors.joining()));
   }
 
   /**
    * The recovery resets the unlogged sequences, then runs {@code recovery_end_command}, and only
-   * then accepts connections. A file without a sequence's initial fork was created after the
-   * cut, or dropped before it.
+   * then accepts connections. A file without a sequence's initial fork was created after the cut,
+   * or dropped before it.
    */
   private void writeSequences() throws IOException {
     disk.deleteRecursively(files.resolve(SEQUENCE_DIRECTORY));

@@ -83,7 +83,7 @@ public final class PostgresRestoreTarget implements RestoreTarget {
     for (PostgresConfig source : config.listSources(PostgresConfig.class)) {
       try {
         if (rebuild == null || rebuild.source().name().equals(source.name())) {
-          completeSource(source);
+          completeSource(source, config.getTimeline());
         }
       } catch (UnrecoverableCutException e) {
         String earlier = failure == null ? "" : failure.getMessage() + "; ";
@@ -95,15 +95,18 @@ public final class PostgresRestoreTarget implements RestoreTarget {
     }
   }
 
-  private void completeSource(PostgresConfig source) throws IOException {
+  private void completeSource(PostgresConfig source, int backupTimeline) throws IOException {
     closeWriter(source.name());
     Path dataDirectory = directory.resolve(source.name());
-    if (!disk.exists(dataDirectory.resolve("PG_VERSION"))) {
+    if (disk.exists(dataDirectory.resolve("PG_VERSION"))) {
+      DataDirectoryBuilder.updateAddress(disk, dataDirectory, source.addresses().getFirst());
+    } else {
       try (BackupDirectory backup = new BackupDirectory(disk, getPartialDirectory(source.name()))) {
         new DataDirectoryBuilder(disk, backup)
             .buildAt(
                 dataDirectory,
                 source.addresses().getFirst(),
+                backupTimeline,
                 rebuild == null ? null : rebuild.origin());
       }
     }

@@ -1,6 +1,5 @@
 package io.crosscut.postgres.restore;
 
-import io.crosscut.postgres.wal.WalRecord;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.crosscut.platform.Disk;
@@ -11,6 +10,7 @@ import io.crosscut.postgres.wal.Lsn;
 import io.crosscut.postgres.wal.TimelineHistory;
 import io.crosscut.postgres.wal.WalFormat;
 import io.crosscut.postgres.wal.WalInput;
+import io.crosscut.postgres.wal.WalRecord;
 import io.crosscut.postgres.wal.WalRecord.ParameterChange;
 import io.crosscut.postgres.wal.WalRecordReader;
 import java.io.IOException;

@@ -34,11 +34,18 @@ public final class BaseBackupReader {
 
   private static final Duration DATA_TIMEOUT = Duration.ofMinutes(1);
 
+  /** PROGRESS adds the sizes. The agent streams the WAL, so it waits for no archiver. */
+  private static final String OPTIONS = "PROGRESS, WAIT false";
+
   /**
-   * PROGRESS adds the sizes. Without TABLESPACE_MAP, a tablespace's path is limited to 99 bytes.
-   * The agent streams the WAL, so it waits for no archiver.
+   * Without TABLESPACE_MAP, a tablespace's path is limited to 99 bytes. With it, version 15 omits
+   * the tablespaces of {@code allow_in_place_tablespaces}.
    */
-  private static final String OPTIONS = "PROGRESS, TABLESPACE_MAP, WAIT false";
+  private static final String TABLESPACE_MAP_QUERY =
+      """
+      SELECT current_setting('server_version_num')::int >= 160000 OR NOT EXISTS (
+        SELECT FROM pg_tablespace WHERE starts_with(pg_tablespace_location(oid), 'pg_tblspc/'))\
+      """;
 
   /** A WAL sender that waits for a checkpoint does not notice that its client has left. */
   private static final String TERMINATE_QUERY =
@@ -71,9 +78,10 @@ public final class BaseBackupReader {
 
   /**
    * Checks the free space before a checkpoint loads the server, and ends the earlier base backups
-   * with {@code label}, each of which occupies a WAL sender.
+   * with {@code label}, each of which occupies a WAL sender. Returns the options for {@link
+   * #copyFiles}.
    */
-  public static void prepareCopy(
+  public static String prepareCopy(
       PostgresConfig config, PrimarySession session, String label, BaseFiles directory)
       throws IOException {
     SqlConnection sql = session.getSqlConnection();
@@ -82,6 +90,9 @@ public final class BaseBackupReader {
         Long.toString(config.getTimeout().toMillis() / 2),
         formatCommandPrefix(label));
     directory.requireFreeBytes(ContentInspector.estimateBackupBytes(config, sql));
+    return OPTIONS
+        + ", TABLESPACE_MAP "
+        + sql.queryRow(TABLESPACE_MAP_QUERY).getFirst().equals("t");
   }
 
   private static String formatCommandPrefix(String label) {
@@ -94,14 +105,18 @@ public final class BaseBackupReader {
    * @param label the same for all agents of one source, and different for any other backup
    */
   public static long copyFiles(
-      ReplicationConnection connection, String label, Checkpoint checkpoint, BaseFiles directory)
+      ReplicationConnection connection,
+      String label,
+      String options,
+      Checkpoint checkpoint,
+      BaseFiles directory)
       throws IOException {
     try {
       connection.setTimeout(Duration.ofMillis(checkpoint.timeoutMs));
       connection.sendCommand(
           "%s%s, CHECKPOINT '%s')"
               .formatted(
-                  formatCommandPrefix(label), OPTIONS, checkpoint.name().toLowerCase(Locale.ROOT)));
+                  formatCommandPrefix(label), options, checkpoint.name().toLowerCase(Locale.ROOT)));
       long startLsn = readHeader(connection, directory);
       connection.setTimeout(DATA_TIMEOUT);
       readArchives(connection, directory);

@@ -37,7 +37,10 @@ public final class PrimarySession implements WalInput, Closeable {
              %s, %s, current_setting('%s', true)
       FROM pg_control_system(), pg_control_init()\
       """
-          .formatted(WalHistory.RUN_ID_SQL, WalHistory.IS_ASYNCHRONOUS_SQL, TimelineHistory.RESTORE_SETTING);
+          .formatted(
+              WalHistory.RUN_ID_SQL,
+              WalHistory.IS_ASYNCHRONOUS_SQL,
+              TimelineHistory.RESTORE_SETTING);
 
   /** Finds the roles and databases whose sessions start with asynchronous commits. */
   private static final String OVERRIDE_QUERY =

@@ -36,6 +36,10 @@ public final class SequenceReader implements AutoCloseable {
 
   private static final long SEARCH_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
+  private static final int MAX_EXTRA_SEARCHES_PER_CUT = 8;
+  private static final int MAX_EXTRA_SEARCH_BURST = 64;
+  private static final double EXTRA_SEARCHES_PER_NANOSECOND = 2e-9;
+
   /** The server logs each refused connection. */
   private static final long DENIED_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -117,9 +121,15 @@ public final class SequenceReader implements AutoCloseable {
 
   private long nextStepAtNanos;
 
+  /** How many databases {@link #selectExtraDatabases} may still select. */
+  private double extraSearchCount = MAX_EXTRA_SEARCH_BURST;
+
+  private long extraSearchedAtNanos;
+
   public SequenceReader(Supplier<PostgresConfig> config, Clock clock) {
     this.config = config;
     this.clock = clock;
+    extraSearchedAtNanos = clock.getMonotonicNanos();
   }
 
   /** Searches every database. */
@@ -133,11 +143,12 @@ public final class SequenceReader implements AutoCloseable {
   /**
    * Returns the present state of {@code previous}, and of the sequences found since.
    *
-   * @param searchedOids the databases that are known to have a new sequence
+   * @param searchedOids the databases that are known to have a new sequence; null if any can have
+   *     one
    */
   @SuppressWarnings("ReferenceEquality") // Another session can be with another server.
   public List<UnloggedSequence> readSequences(
-      SqlConnection primary, List<UnloggedSequence> previous, Set<String> searchedOids)
+      SqlConnection primary, List<UnloggedSequence> previous, @Nullable Set<String> searchedOids)
       throws IOException {
     if (primary != listedPrimary) {
       close();
@@ -145,14 +156,17 @@ public final class SequenceReader implements AutoCloseable {
     if (listedPrimary == null || clock.getMonotonicNanos() - nextStepAtNanos >= 0) {
       listDatabases(primary);
       selectDatabasesToSearch(primary);
-    } else if (!databasesByOid.keySet().containsAll(searchedOids)) {
+    } else if (searchedOids == null || !databasesByOid.keySet().containsAll(searchedOids)) {
       listDatabases(primary);
+    }
+    if (searchedOids == null) {
+      selectExtraDatabases(primary);
     }
     Map<String, List<UnloggedSequence>> previousByOid =
         previous.stream().collect(Collectors.groupingBy(UnloggedSequence::getDatabaseOid));
     List<UnloggedSequence> sequences = new ArrayList<>();
     for (Database database : databasesByOid.values()) {
-      database.hasNewSequence |= searchedOids.contains(database.oid);
+      database.hasNewSequence |= searchedOids != null && searchedOids.contains(database.oid);
       List<UnloggedSequence> known = previousByOid.getOrDefault(database.oid, List.of());
       if (!known.isEmpty() || database.needsRead || database.hasNewSequence) {
         sequences.addAll(database.readSequences(primary, known));
@@ -186,7 +200,8 @@ public final class SequenceReader implements AutoCloseable {
         databasesByOid.remove(oid);
       }
     }
-    namesByOid.forEach((oid, name) -> databasesByOid.computeIfAbsent(oid, _ -> new Database(oid, name)));
+    namesByOid.forEach(
+        (oid, name) -> databasesByOid.computeIfAbsent(oid, _ -> new Database(oid, name)));
     listedPrimary = primary;
     nextStepAtNanos = clock.getMonotonicNanos() + STEP_INTERVAL_NANOS;
   }
@@ -204,6 +219,30 @@ public final class SequenceReader implements AutoCloseable {
     }
     if (oldest != null && clock.getMonotonicNanos() - oldest.readAtNanos >= SEARCH_INTERVAL_NANOS) {
       oldest.needsRead = true;
+    }
+  }
+
+  /** Under heavy writes each cut calls this, so the rate of new connections is limited. */
+  private void selectExtraDatabases(SqlConnection primary) throws IOException {
+    long nowNanos = clock.getMonotonicNanos();
+    extraSearchCount =
+        Math.min(
+            MAX_EXTRA_SEARCH_BURST,
+            extraSearchCount + (nowNanos - extraSearchedAtNanos) * EXTRA_SEARCHES_PER_NANOSECOND);
+    extraSearchedAtNanos = nowNanos;
+    for (Database database :
+        databasesByOid.values().stream()
+            .filter(each -> !each.needsRead)
+            .sorted(Comparator.comparingLong(each -> each.readAtNanos - nowNanos))
+            .limit(MAX_EXTRA_SEARCHES_PER_CUT)
+            .toList()) {
+      if (database.isOwn()) {
+        database.needsRead = !primary.queryRows(SEQUENCE_QUERY, "false").isEmpty();
+        database.readAtNanos = nowNanos;
+      } else if (extraSearchCount >= 1) {
+        extraSearchCount--;
+        database.needsRead = true;
+      }
     }
   }
 

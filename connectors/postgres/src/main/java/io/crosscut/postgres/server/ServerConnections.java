@@ -31,7 +31,7 @@ public final class ServerConnections {
   private static final String SESSION_OPTIONS =
       "-c search_path=pg_catalog -c statement_timeout=0"
           + " -c idle_session_timeout=0 -c default_transaction_read_only=off"
-          + " -c client_min_messages=warning"
+          + " -c client_min_messages=warning -c work_mem=4MB"
           + " -c default_transaction_isolation=read\\ committed";
 
   private ServerConnections() {}

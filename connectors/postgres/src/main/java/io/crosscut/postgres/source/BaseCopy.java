@@ -110,18 +110,20 @@ final class BaseCopy {
         throw new IOException(
             "the copy is discarded, and must not end its successor's base backup");
       }
-      BaseBackupReader.prepareCopy(config, session, label, spool);
-      return copyServer(session, spool);
+      String options = BaseBackupReader.prepareCopy(config, session, label, spool);
+      return copyServer(session, options, spool);
     }
   }
 
-  private Result copyServer(PrimarySession session, PartSpool spool) throws IOException {
+  private Result copyServer(PrimarySession session, String options, PartSpool spool)
+      throws IOException {
     spool.describeServer(BaseBackupReader.describeServer(session));
     long startLsn;
     try (ReplicationConnection connection = session.openReplicationConnection()) {
       var _ = discarded.thenRun(connection::close);
       startLsn =
-          BaseBackupReader.copyFiles(connection, label, BaseBackupReader.Checkpoint.SPREAD, spool);
+          BaseBackupReader.copyFiles(
+              connection, label, options, BaseBackupReader.Checkpoint.SPREAD, spool);
     }
     List<BlobReference> parts = spool.finishParts();
     Base base =

@@ -202,7 +202,8 @@ final class LiveHistory implements WalInput {
                 .formatted(describeServer(), probe.getEndPosition()));
       }
     } catch (SourceTrimmedException e) {
-      // An automatic reseed would conceal the restore or failover.
+      // An automatic reseed would conceal the rollback, restore or failover.
+      verifyNoRollbackBefore(probe);
       verifyNoRestoreSince(probe);
       if (!probe.isReplicated() && probe.timeline() < current.getHistory().timeline()) {
         throw createFailoverError(probe.timeline(), forkLsn);
@@ -221,6 +222,24 @@ final class LiveHistory implements WalInput {
     PrimarySession current = session;
     if (current != null && timeline > current.getHistory().timeline()) {
       current.abortConnections();
+    }
+  }
+
+  /** Uses what a server shows without the WAL of {@code probe}. */
+  private void verifyNoRollbackBefore(Probe probe) throws IOException {
+    Probe current = getSession().getLastProbe();
+    // A marker of the first format names no run, so the last recovery can precede it.
+    if (probe.runId() == 0 || current.isInRunOf(probe)) {
+      return;
+    }
+    // Transaction ids are compared modulo 2^32.
+    if (current.getTransactionId() - probe.getTransactionId() <= 0
+        || RunEndFinder.findLastCrash(getSession())
+            .filter(crash -> crash.lsn() < probe.endLsn())
+            .isPresent()) {
+      throw new SourceDivergedException(
+          "%s has restarted from before %s, which the backup has; it has an old disk"
+              .formatted(describeServer(), probe.getEndPosition()));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.crosscut.postgres.source;
 
-import io.crosscut.postgres.wal.SequenceScanner;
 import io.crosscut.connector.external.CutClosure;
 import io.crosscut.connector.external.CutClosure.MarkerExtension;
 import io.crosscut.connector.external.DependencyCursor;
@@ -28,6 +27,7 @@ import io.crosscut.postgres.server.SequenceReader;
 import io.crosscut.postgres.server.SettingsInspector;
 import io.crosscut.postgres.server.SlotKeeper;
 import io.crosscut.postgres.server.SqlConnection;
+import io.crosscut.postgres.wal.SequenceScanner;
 import io.crosscut.postgres.wal.TokenScanner;
 import io.crosscut.postgres.wal.WalPosition;
 import java.io.IOException;

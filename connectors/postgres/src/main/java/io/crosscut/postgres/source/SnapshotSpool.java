@@ -101,12 +101,12 @@ final class SnapshotSpool {
     // The copy can take longer than wal_sender_timeout.
     session.closeStreams();
     FileChunker files = new FileChunker(directory);
-    BaseBackupReader.prepareCopy(config.get(), session, backupLabel.get(), files);
+    String options = BaseBackupReader.prepareCopy(config.get(), session, backupLabel.get(), files);
     long startLsn;
     try (ReplicationConnection connection = session.openReplicationConnection()) {
       startLsn =
           BaseBackupReader.copyFiles(
-              connection, backupLabel.get(), BaseBackupReader.Checkpoint.FAST, files);
+              connection, backupLabel.get(), options, BaseBackupReader.Checkpoint.FAST, files);
     }
     files.finishFiles(session.getFormat().getSegmentStart(startLsn));
     // Only this session is certain to continue the history of the copied files.

@@ -1,10 +1,10 @@
 package io.crosscut.postgres.wal;
 
-import java.math.BigInteger;
-import java.util.Objects;
 import io.crosscut.platform.codec.CorruptDataException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -46,7 +46,12 @@ public record UnloggedSequence(
   /** Returns the state for a cut in which the sequence can have advanced by an unknown count. */
   public UnloggedSequence toEstimate() {
     return new UnloggedSequence(
-        path, pageBytes, fallbackValue, /* isCalled= */ true, fallbackValue, /* isEstimated= */ true);
+        path,
+        pageBytes,
+        fallbackValue,
+        /* isCalled= */ true,
+        fallbackValue,
+        /* isEstimated= */ true);
   }
 
   public static String encodeText(List<UnloggedSequence> sequences) {

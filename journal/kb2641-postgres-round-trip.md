@@ -1,0 +1,10 @@
+# KB2641 to KB2643: what the PostgreSQL round trip found
+
+**Found by** `RoundTripTest`. A seed chooses the segment size, checksums, settings of the server and the agent's role, encodings, tablespaces, tables, sequences, large objects and prepared transactions,
+with restarts, crashes and takeovers. It compares the recovered copy through `pg_dumpall`, and runs `pg_amcheck`.
+
+| Bug | Symptom | Cause | Fix |
+|---|---|---|---|
+| KB2641 | The copy lacked a tablespace of `allow_in_place_tablespaces`, without an error | With `TABLESPACE_MAP`, version 15 sends nothing below `pg_tblspc` | Such a server's base backup omits that option, and the directory is restored like the other tablespaces |
+| KB2642 | With a small `work_mem` and `temp_file_limit = 0`, a seeding failed | The query of `pg_settings` spilled | The agent's sessions set `work_mem` |
+| KB2643 | An unlogged sequence from just after a restart had no row in the copy | No cut had it yet, and the server's replay leaves such a file empty | [Extra searches](kb2565-estimated-sequences.md) |

@@ -1,0 +1,12 @@
+# KB2732, KB2733: a promoted PostgreSQL copy reused a timeline, and a resumed restore named another port
+
+**Found by** an independent tester.
+
+**KB2732.** Production failed over to timeline 2, and `promote --cut` went back to before that. The copy took timeline 2 too, so a position of a dropped commit looked like one of an unknown run. Its dependent write was only untracked, and the cut unflagged.
+
+A restore does not know the timelines of later cuts, and the copy's own runs before its first base backup are unknown too. So the copy skips 16 timelines for each promotion of the backup, by a `restore_command` that yields their history files.
+The dropped position is then on no ancestor, and missing. Numbers can still coincide after more than 16 dropped failovers, or by chance after several rewinds. The count starts again after 32 promotions, because each skipped timeline costs the recovery a shell.
+
+**KB2733.** A resumed restore allocates new ports, but skipped a completed data directory. It now updates the address of one that has never started.
+
+**Test.** `RestoreTest.resumedPromotionHasItsNewPortAndNoTimelineOfTheDroppedHistory`.
