@@ -42,6 +42,9 @@ final class RebuiltTransferTest {
   private final UUID id = UUID.randomUUID();
   private TestCluster cluster;
 
+  /** The other databases that have data. */
+  private List<String> otherNames = List.of("db-1");
+
   @BeforeEach
   void startOtherDatabase() throws IOException {
     cluster = new TestCluster(directory).startServers("db-1");
@@ -88,6 +91,21 @@ final class RebuiltTransferTest {
 
     var _ = sendCommit("db-0", "db/1");
 
+    assertThat(listShardsWithRow()).isEmpty();
+  }
+
+  /** The rebuild of the decision shard could not find a commit that precedes this one's seeding. */
+  @Test
+  void commitIsRefusedIfTheDecisionShardIsLostToo() throws IOException {
+    cluster.stopServer("db-1");
+    otherNames = List.of();
+    rebuildDatabase(2, TIMEOUT);
+    cluster.startServers("db-0");
+
+    Reply reply = sendCommit("db-0", "db/0");
+
+    assertThat(reply.failure()).isNotNull();
+    cluster.startServers("db-1");
     assertThat(listShardsWithRow()).isEmpty();
   }
 
@@ -166,7 +184,8 @@ final class RebuiltTransferTest {
   private List<String> rebuildDatabase(
       int decisionShard, Duration timeout, List<Integer> preparedShards) throws IOException {
     SourceTopology source = createSource("db-0");
-    StubLaterRecords laterRecords = new StubLaterRecords(List.of(createSource("db-1")), timeout);
+    StubLaterRecords laterRecords =
+        new StubLaterRecords(otherNames.stream().map(this::createSource).toList(), timeout);
     ByteWriter record = new ByteWriter();
     new MutationWriter(record)
         .put(

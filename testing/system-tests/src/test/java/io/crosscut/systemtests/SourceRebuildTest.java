@@ -4,6 +4,7 @@ import static io.crosscut.systemtests.CrosscutProcess.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crosscut.admin.CatalogClient;
+import io.crosscut.admin.ClusterStatus.SourceStatus;
 import io.crosscut.admin.ClusterStatus.State;
 import io.crosscut.admin.RestorableCuts;
 import io.crosscut.admin.process.LocalNode;
@@ -11,7 +12,6 @@ import io.crosscut.admin.process.Signal;
 import io.crosscut.bench.local.ClusterPlan;
 import io.crosscut.bench.local.HostCounts;
 import io.crosscut.platform.Address;
-import io.crosscut.platform.Role;
 import io.crosscut.platform.system.PortReservation;
 import io.crosscut.platform.system.SystemClock;
 import io.crosscut.platform.system.SystemDisk;
@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -140,6 +141,54 @@ class SourceRebuildTest extends OperatorTestBase {
   }
 
   @Test
+  void rebuildOnAnotherHostReplacesTheAgentOfADivergedSource() throws Exception {
+    startCluster();
+    writeAndSaveRow("saved");
+    List<LocalNode> formerHost = listNodesNamed(SOURCE, AGENT);
+    cluster.killNodes(formerHost);
+    for (LocalNode node : formerHost) {
+      new SystemDisk().deleteRecursively(node.dataDirectory());
+    }
+    cluster.startNodes(formerHost);
+    waitUntil(
+        "status offers the rebuild",
+        () -> runCommand("status").output().contains("to rebuild it from the backup"));
+    cluster.killNodes(listNodesNamed(SOURCE));
+    Path configFile = writeConfigOfNewHost();
+
+    CrosscutProcess.runInProcess(
+            Stream.of(
+                "restore",
+                "--source",
+                SOURCE,
+                "--config",
+                configFile,
+                "--output",
+                directory.resolve("rebuild")))
+        .requireSuccess();
+    startProcess("standin", "--name", SOURCE, "--config", configFile);
+    startProcess("agent", "--name", AGENT, "--config", configFile);
+
+    waitUntil("the loss is acknowledged", () -> runCommand("acknowledge").exitCode() == 0);
+    writeAndSaveRow("after-rebuild");
+  }
+
+  /** The service keeps its address. */
+  private Path writeConfigOfNewHost() throws IOException {
+    Path hostDirectory = directory.resolve("new-host");
+    ObjectNode tree = ConfigTrees.toTree(cluster.getConfig());
+    tree.put("control_directory", hostDirectory.resolve("control").toString());
+    for (String role : List.of("standin", "agent")) {
+      tree.withObject("/" + role + "/0")
+          .put("data_directory", hostDirectory.resolve(role).toString())
+          .putNull("http_address");
+    }
+    Path configFile = cluster.getConfigFile().resolveSibling("new-host.toml");
+    ConfigFiles.write(new SystemDisk(), configFile, ConfigTrees.fromTree(tree));
+    return configFile;
+  }
+
+  @Test
   void dependentsOfWritesAfterAnEarlierRebuildAreListed() throws Exception {
     createCluster(Map.of("settlement", 1), 100);
     startStoppedNodes();
@@ -207,11 +256,8 @@ class SourceRebuildTest extends OperatorTestBase {
     loseDatabaseBeforeCommitIsShipped();
     List<LocalNode> otherAgent = listNodesNamed("agent-database-1");
     new SystemDisk().deleteRecursively(otherAgent.getFirst().dataDirectory());
-    cluster.killNodes(listNodesNamed("database-1"));
-    // Closing the server flushes its store, which puts the commit into the snapshot.
-    StandinServer.start(cluster.getConfig(), "database-1", new SystemClock(), new SystemDisk())
-        .close();
-    cluster.startNodes(listNodesNamed("database-1", "agent-database-1"));
+    restartOtherDatabaseWithFlushedStore();
+    cluster.startNodes(otherAgent);
 
     Result refusal = rebuildDatabase("3m");
 
@@ -223,8 +269,91 @@ class SourceRebuildTest extends OperatorTestBase {
     assertThat(rebuild.errorOutput()).contains("[transfer/0]");
   }
 
-  /** Stops both agents, commits a transfer on database-1, and returns the lost data directory. */
-  private Path loseDatabaseBeforeCommitIsShipped() throws Exception {
+  @Test
+  void transferThatADivergedDatabaseMayHaveCommittedIsAbortedOnlyOnRequest() throws Exception {
+    ManualTransaction transfer = saveOpenTransfer();
+    List<LocalNode> otherHost = listNodesNamed("database-1", "agent-database-1");
+    Path otherDirectory = listNodesNamed("database-1").getFirst().dataDirectory();
+    cluster.killNodes(listNodesNamed(AGENT, "database-1"));
+    new SystemDisk().deleteRecursively(listNodesNamed(SOURCE).getFirst().dataDirectory());
+    TestFiles.copyDirectory(otherDirectory, directory.resolve("image"));
+    startOtherDatabase();
+    ManualTransaction lostWrite = new ManualTransaction(cluster.getConfig(), "lost");
+    lostWrite.prepareShards(1);
+    waitForOtherDatabase(source -> source.replicatedEpoch() > lostWrite.getEpoch());
+    cluster.killNodes(otherHost);
+    new SystemDisk().deleteRecursively(otherDirectory);
+    Files.move(directory.resolve("image"), otherDirectory);
+    startOtherDatabase();
+    cluster.startNodes(listNodesNamed("agent-database-1"));
+    waitForOtherDatabase(source -> source.diverged() && Boolean.FALSE.equals(source.empty()));
+    transfer.resolveShard(1, /* isCommitted= */ true);
+    restartOtherDatabaseWithFlushedStore();
+    waitUntilAgentsAreLost(List.of(AGENT));
+
+    Result whileDiverged = rebuildDatabase("1s");
+    runCommand("reseed", "--source=database-1").requireSuccess();
+    Result afterReseed = rebuildDatabase("3m");
+
+    assertThat(whileDiverged.exitCode()).as(whileDiverged.errorOutput()).isEqualTo(1);
+    assertThat(whileDiverged.errorOutput()).contains("[database-1] may have committed");
+    assertThat(afterReseed.exitCode()).as(afterReseed.errorOutput()).isEqualTo(2);
+    assertThat(afterReseed.errorOutput()).contains("[transfer/0]", "[database-1]", "with --cut");
+  }
+
+  @Test
+  void twoLostDatabasesAreRebuiltInTurn() throws Exception {
+    saveOpenTransfer();
+    List<LocalNode> otherHost = listNodesNamed("database-1", "agent-database-1");
+    cluster.killNodes(listNodesNamed(AGENT, "database-1", "agent-database-1"));
+    for (LocalNode node : listNodesNamed(SOURCE, AGENT, "database-1", "agent-database-1")) {
+      new SystemDisk().deleteRecursively(node.dataDirectory());
+    }
+    cluster.startNodes(otherHost);
+
+    rebuildDatabase("3m").requireSuccess();
+    cluster.killNodes(otherHost);
+    cluster.startNodes(listNodesNamed(SOURCE, AGENT));
+
+    runCommand(
+            "restore",
+            "--source=database-1",
+            "--timeout=3m",
+            "--output",
+            directory.resolve("other"))
+        .requireSuccess();
+  }
+
+  /** Closing the server flushes its store, which puts its commits into the next snapshot. */
+  private void restartOtherDatabaseWithFlushedStore() throws Exception {
+    cluster.killNodes(listNodesNamed("database-1"));
+    StandinServer.start(cluster.getConfig(), "database-1", new SystemClock(), new SystemDisk())
+        .close();
+    startOtherDatabase();
+  }
+
+  /** Returns once database-1 serves. */
+  private void startOtherDatabase() throws Exception {
+    cluster.startNodes(listNodesNamed("database-1"));
+    try (StandinClient client =
+        new StandinClient(ServiceDirectories.fromConfig(cluster.getConfig()))) {
+      client.getDatabase().get(1, "absent").join();
+    }
+  }
+
+  private void waitForOtherDatabase(Predicate<SourceStatus> condition) throws Exception {
+    try (CatalogClient catalog = new CatalogClient(cluster.getConfig())) {
+      waitUntil(
+          "database-1 has the expected status",
+          () ->
+              catalog.getStatus().sources().stream()
+                  .filter(source -> source.name().equals("database-1"))
+                  .anyMatch(condition));
+    }
+  }
+
+  /** Saves a cut with the prepares of both databases, and stops {@link #SOURCE}. */
+  private ManualTransaction saveOpenTransfer() throws Exception {
     workspace = CrosscutProcess.createWorkspace(directory.resolve("cluster"));
     cluster =
         workspace.createCluster(
@@ -245,18 +374,28 @@ class SourceRebuildTest extends OperatorTestBase {
     try (CatalogClient catalog = new CatalogClient(cluster.getConfig())) {
       CrosscutProcess.awaitSavedCut(catalog, transfer.getEpoch());
     }
+    return transfer;
+  }
+
+  /** Stops both agents, commits a transfer on database-1, and returns the lost data directory. */
+  private Path loseDatabaseBeforeCommitIsShipped() throws Exception {
+    ManualTransaction transfer = saveOpenTransfer();
     cluster.killNodes(listNodesNamed(AGENT, "agent-database-1"));
     transfer.resolveShard(1, /* isCommitted= */ true);
     Path dataDirectory = listNodesNamed(SOURCE).getFirst().dataDirectory();
     new SystemDisk().deleteRecursively(dataDirectory);
+    waitUntilAgentsAreLost(List.of(AGENT, "agent-database-1"));
+    return dataDirectory;
+  }
+
+  private void waitUntilAgentsAreLost(List<String> names) throws Exception {
     try (CatalogClient catalog = new CatalogClient(cluster.getConfig())) {
       waitUntil(
-          "status shows both agents as lost",
+          "status shows the agents as lost",
           () ->
               catalog.getStatus().nodes().stream()
-                  .noneMatch(node -> node.role() == Role.AGENT && node.isWorking()));
+                  .noneMatch(node -> names.contains(node.name()) && node.isWorking()));
     }
-    return dataDirectory;
   }
 
   private Result rebuildDatabase(String timeout, String... options) {

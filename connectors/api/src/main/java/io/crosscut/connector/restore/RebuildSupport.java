@@ -31,8 +31,8 @@ public interface RebuildSupport {
     Duration getTimeout();
 
     /**
-     * Returns the other sources with {@code service} that are not diverged. Fails unless the backup
-     * has all that they have committed so far.
+     * Returns the other sources with {@code service} that are not diverged and empty. Fails unless
+     * the backup has all that they have committed so far.
      */
     List<SourceTopology> awaitSources(String service) throws IOException;
 

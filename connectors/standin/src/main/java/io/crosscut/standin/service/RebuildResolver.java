@@ -108,16 +108,15 @@ public final class RebuildResolver {
                   return decisionStream.equals(open.stream()) || !streams.contains(decisionStream);
                 })
             .toList();
-    if (!inDoubt.isEmpty()) {
-      findOutcomes(inDoubt, services, laterRecords, commitsById);
-    }
+    Set<String> undecidedIds =
+        inDoubt.isEmpty() ? Set.of() : findOutcomes(inDoubt, services, laterRecords, commitsById);
     for (OpenPrepare open : prepares) {
+      int shard = shardStreams.indexOf(open.stream());
       if (commitsById.getOrDefault(open.id(), false)) {
         ByteWriter record = new ByteWriter();
         MutationWriter mutations = new MutationWriter(record);
         open.prepare()
             .writeResolution(UUID.fromString(open.id()), /* isCommitted= */ true, mutations);
-        int shard = shardStreams.indexOf(open.stream());
         if (shard == open.prepare().decisionShard()) {
           // The participants are unknown, and the commit of an absent prepare has no effect.
           ByteWriter otherShards = new ByteWriter();
@@ -127,8 +126,8 @@ public final class RebuildResolver {
           mutations.put(ReservedKey.DECISION.wrapKey(open.id()), otherShards.asByteBuffer());
         }
         store.getWriter().applyRecord(open.streamIndex(), record.getArray(), 0, record.getSize());
-      } else if (!inDoubt.contains(open)) {
-        // The driver can also send the commit of a lost decision to this server's other shards.
+      } else if (shard != open.prepare().decisionShard() && !undecidedIds.contains(open.id())) {
+        // The driver can also send the commit of a lost decision to this server.
         Prepare fenced =
             new Prepare(
                 open.prepare().decisionShard(), open.prepare().rows(), /* isFenced= */ true);
@@ -140,8 +139,11 @@ public final class RebuildResolver {
     store.getWriter().flushStore();
   }
 
-  /** Adds the outcomes that the other servers know to {@code commitsById}. */
-  private static void findOutcomes(
+  /**
+   * Adds the outcomes that the other servers know to {@code commitsById}, and returns the ids that
+   * their decision shards have yet to decide.
+   */
+  private static Set<String> findOutcomes(
       List<OpenPrepare> prepares,
       ServiceDirectory services,
       LaterRecords laterRecords,
@@ -186,6 +188,7 @@ public final class RebuildResolver {
     if (!unresolvedKeys.isEmpty()) {
       laterRecords.requireAllRecords(SERVICE, unresolvedKeys);
     }
+    return undecidedIds;
   }
 
   private static List<ShardState> fenceShards(

@@ -26,6 +26,7 @@ final class CopyPolicy {
   private final WriterWitnesses witnesses;
   private final TakeoverConfirmation takeover;
   private boolean isRefused;
+  private boolean isRebuilt;
   private boolean ranConcurrentlyWithWriter;
 
   /** An earlier writer's claims have named markers that this process's journal lacks. */
@@ -47,10 +48,8 @@ final class CopyPolicy {
   /** Takes the result of an inspection, which {@code state} precedes. */
   Eligibility updateEligibility(
       SourceInspection inspection, SourceHistory source, ElectionState state) {
-    takeover.updateLastWriter(
-        witnesses.streamPredecessors(),
-        source,
-        inspection.findRebuild(progress.getSavedEpoch()).isPresent());
+    isRebuilt = inspection.findRebuild(progress.getSavedEpoch()).isPresent();
+    takeover.updateLastWriter(witnesses.streamPredecessors(), source, isRebuilt);
     witnesses
         .listRunningCompetitors()
         .max(Comparator.comparing(CandidateRank::of))
@@ -64,7 +63,10 @@ final class CopyPolicy {
     isJournalBehind =
         !isOutdated && !state.isElected() && (isJournalBehind || inspection.isJournalBehind());
     hasBeenWriter &= !isOutdated;
-    isRefused |= isOutdated && ranConcurrentlyWithWriter;
+    // A rebuild is outdated too, and so would never outrank the former host's diverged agent.
+    boolean isReplacedByRebuild =
+        !isRebuilt && witnesses.listRunningCompetitors().anyMatch(Candidate::isRebuilt);
+    isRefused |= isOutdated && (ranConcurrentlyWithWriter || isReplacedByRebuild);
     return new Eligibility(selectPriority(isOutdated), !takeover.isPending());
   }
 
@@ -80,6 +82,11 @@ final class CopyPolicy {
     if (self.tail() != null) {
       takeover.consumeConfirmation(LastWriter.fromCandidate(self, null));
     }
+  }
+
+  /** See {@link Candidate#isRebuilt}. */
+  boolean isRebuilt() {
+    return isRebuilt;
   }
 
   boolean hasBeenWriter() {

@@ -338,6 +338,7 @@ public final class WriterElection implements Election {
                 findings.getUnreportedBreak(),
                 inspection.journalEnd(),
                 new WriterHost(process.macAddresses),
-                null));
+                null,
+                policy.isRebuilt()));
   }
 }

@@ -58,6 +58,7 @@ public sealed interface WriterProtocol extends ProtocolMessage {
    * @param journalEnd null for an empty journal, and from an earlier release
    * @param host null from an earlier release
    * @param term null unless the source is external
+   * @param isRebuilt an operator has restored its source's data in place of the newest generation
    */
   record Candidate(
       long processId,
@@ -74,7 +75,44 @@ public sealed interface WriterProtocol extends ProtocolMessage {
       @Nullable UnreportedBreak unreportedBreak,
       @Nullable JournalEnd journalEnd,
       @Nullable WriterHost host,
-      @Nullable WriterTerm term) {
+      @Nullable WriterTerm term,
+      boolean isRebuilt) {
+    /** Creates a claim whose source is not rebuilt. */
+    public Candidate(
+        long processId,
+        String location,
+        SequenceId sequence,
+        Priority priority,
+        boolean elected,
+        @Nullable Marker tail,
+        long savedEpoch,
+        @Nullable Marker startMarker,
+        long trimmedEpoch,
+        boolean hasOwnWrites,
+        boolean ranConcurrentlyWithWriter,
+        @Nullable UnreportedBreak unreportedBreak,
+        @Nullable JournalEnd journalEnd,
+        @Nullable WriterHost host,
+        @Nullable WriterTerm term) {
+      this(
+          processId,
+          location,
+          sequence,
+          priority,
+          elected,
+          tail,
+          savedEpoch,
+          startMarker,
+          trimmedEpoch,
+          hasOwnWrites,
+          ranConcurrentlyWithWriter,
+          unreportedBreak,
+          journalEnd,
+          host,
+          term,
+          false);
+    }
+
     /** Returns the part of this claim that the other agents of an external source need. */
     public Candidate removeLogState() {
       return new Candidate(

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param copyReportEpoch only the acknowledgement of a later cut ends the break; null for a
  *     divergence after which no cut has lacked a dependency
  * @param lostProofs the missing dependencies that the acknowledgement waives
+ * @param isRebuilt whether the next generation starts from data of the backup, and not from the
+ *     diverged disk, which can have writes that no delta has
  */
 public record HistoryBreak(
     String source,
@@ -23,7 +25,8 @@ public record HistoryBreak(
     long lastClosedEpoch,
     String detail,
     @Nullable Long copyReportEpoch,
-    @JsonIgnore List<Proof> lostProofs) {
+    @JsonIgnore List<Proof> lostProofs,
+    @JsonIgnore boolean isRebuilt) {
   /** The {@code detail} of a break that {@link UnclosedCuts} have caused. */
   public static final String MISSING_DEPENDENCY =
       "a later write depends on writes that its cuts lack, so it was rolled back or cloned";
@@ -39,6 +42,17 @@ public record HistoryBreak(
     lostProofs = requireNonNullElse(lostProofs, List.of());
   }
 
+  /** Creates a break whose source is not rebuilt. */
+  public HistoryBreak(
+      String source,
+      long generation,
+      long lastClosedEpoch,
+      String detail,
+      @Nullable Long copyReportEpoch,
+      List<Proof> lostProofs) {
+    this(source, generation, lastClosedEpoch, detail, copyReportEpoch, lostProofs, false);
+  }
+
   /** Creates the break that ends {@code generation}. */
   public HistoryBreak(String source, long generation, long lastClosedEpoch, String detail) {
     this(source, generation, lastClosedEpoch, detail, null, List.of());
@@ -51,7 +65,19 @@ public record HistoryBreak(
   }
 
   public HistoryBreak withLastClosedEpoch(long epoch) {
-    return new HistoryBreak(source, generation, epoch, detail, copyReportEpoch, lostProofs);
+    return new HistoryBreak(
+        source, generation, epoch, detail, copyReportEpoch, lostProofs, isRebuilt);
+  }
+
+  HistoryBreak markRebuilt() {
+    return new HistoryBreak(
+        source,
+        generation,
+        lastClosedEpoch,
+        detail,
+        copyReportEpoch,
+        lostProofs,
+        /* isRebuilt= */ true);
   }
 
   /** Returns whether the break ends no generation, as after the writes of a refused copy. */
@@ -89,6 +115,7 @@ public record HistoryBreak(
         Math.min(lastClosedEpoch, cuts.firstEpoch() - 1),
         detail,
         Math.max(getReportEpoch(), cuts.lastEpoch() + EXTENSION_EPOCH_COUNT),
-        LostProofs.mergeProofs(lostProofs, cuts.missingProofs()));
+        LostProofs.mergeProofs(lostProofs, cuts.missingProofs()),
+        isRebuilt);
   }
 }

@@ -255,8 +255,7 @@ public record SourceHistory(
       case FlagCuts request -> SourceLosses.flagCuts(this, request, epoch);
       case ReportUnclosedCuts report -> SourceLosses.reportUnclosedCuts(this, report, epoch);
       case RaiseAlert request -> SourceLosses.raiseAlert(this, request, epoch);
-      case AcceptRebuild _ ->
-          state == State.DIVERGED ? replaceLosses(breaks, alerts, State.RESEED_REQUESTED) : this;
+      case AcceptRebuild _ -> SourceLosses.acceptRebuild(this);
       case RequestReseed request ->
           isCurrentGenerationBroken() && !request.acceptsBreak()
               ? this

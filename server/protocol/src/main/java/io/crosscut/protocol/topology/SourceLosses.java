@@ -66,7 +66,8 @@ final class SourceLosses {
             current.lastClosedEpoch(),
             current.detail(),
             current.copyReportEpoch(),
-            prependRuns(current.lostProofs(), added)));
+            prependRuns(current.lostProofs(), added),
+            current.isRebuilt()));
     List<LossAlert> alerts = new ArrayList<>(source.alerts());
     alerts.replaceAll(
         alert ->
@@ -103,6 +104,19 @@ final class SourceLosses {
         source.breaks().stream().filter(known -> !known.equals(current)).toList(),
         source.alerts().stream().filter(alert -> !isAlertOf(alert, current)).toList(),
         State.ACTIVE);
+  }
+
+  static SourceHistory acceptRebuild(SourceHistory source) {
+    if (source.state() != State.DIVERGED) {
+      return source;
+    }
+    HistoryBreak current = source.findCurrentBreak().orElse(null);
+    return source.replaceLosses(
+        source.breaks().stream()
+            .map(known -> known.equals(current) ? known.markRebuilt() : known)
+            .toList(),
+        source.alerts(),
+        State.RESEED_REQUESTED);
   }
 
   static SourceHistory flagCuts(SourceHistory source, FlagCuts request, long epoch) {

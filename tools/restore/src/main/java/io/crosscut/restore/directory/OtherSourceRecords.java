@@ -40,7 +40,10 @@ record OtherSourceRecords(
     return timeout;
   }
 
-  /** A diverged source has lost its later commits too. */
+  /**
+   * An empty source has lost its commits, and serves nothing. Any other diverged one can commit
+   * without shipping, so it is awaited until it is seeded again.
+   */
   @Override
   public List<SourceTopology> awaitSources(String service) throws IOException {
     CatalogClient catalog = dependents.catalog();
@@ -61,11 +64,12 @@ record OtherSourceRecords(
       long awaitedEpoch = openEpoch.orElse(Topology.MAX_EPOCH);
       List<SourceStatus> sources =
           catalog.getStatus().sources().stream()
-              .filter(source -> sourcesByName.containsKey(source.name()) && !source.diverged())
+              .filter(source -> sourcesByName.containsKey(source.name()))
+              .filter(source -> !(source.diverged() && Boolean.TRUE.equals(source.empty())))
               .toList();
       List<String> laggingNames =
           sources.stream()
-              .filter(source -> source.replicatedEpoch() <= awaitedEpoch)
+              .filter(source -> source.diverged() || source.replicatedEpoch() <= awaitedEpoch)
               .map(SourceStatus::name)
               .toList();
       if (laggingNames.isEmpty()) {
@@ -73,7 +77,7 @@ record OtherSourceRecords(
       }
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new IOException(
-            "source '%s' has open transactions, which %s may have committed after the last data that the standbys have. Start those services, their agents and the coordinators, and repeat this command. Start a service whose disk is lost too with an empty directory"
+            "source '%s' has open transactions, which %s may have committed after the last data that the standbys have. Start those services, their agents and the coordinators, and repeat this command. Start one that must be rebuilt too with an empty directory; run 'crosscut reseed' for a diverged one that keeps its data"
                 .formatted(getSourceName(), laggingNames));
       }
       Futures.sleepFor(POLL_INTERVAL);
@@ -121,7 +125,7 @@ record OtherSourceRecords(
     listener.printWarning(problem + "; check their other rows, because these will be aborted");
   }
 
-  /** The seeding after a break replaces records that the source has lost itself. */
+  /** The seeding after a rebuild has no commit that the earlier records lack. */
   private boolean hasLaterSeeding(SourceHistory source) {
     List<Generation> generations = source.generations();
     return generations.subList(0, generations.size() - 1).stream()
@@ -129,7 +133,8 @@ record OtherSourceRecords(
         .anyMatch(
             ended ->
                 source.breaks().stream()
-                    .noneMatch(loss -> loss.generation() == ended.firstEpoch()));
+                    .noneMatch(
+                        loss -> loss.generation() == ended.firstEpoch() && loss.isRebuilt()));
   }
 
   private List<SourceHistory> listOtherSources(String service) throws IOException {
