@@ -494,7 +494,7 @@ public final class Standby {
   }
 
   private List<Integer> listSealedTimelines() {
-    return catalog.listSealedTimelines();
+    return admission.hasDroppedPromotion() ? List.of() : catalog.listSealedTimelines();
   }
 
   private boolean isSealed(int timeline) {

@@ -166,9 +166,14 @@ public final class StandbyLink {
     return Optional.ofNullable(finalMarker);
   }
 
-  /** Returns whether the node has ever sent {@link TimelineSealed}. */
+  /** Returns whether the node has sent {@link TimelineSealed} since {@link #clearTimelineSeal}. */
   public boolean isTimelineSealed() {
     return timelineSealed;
+  }
+
+  /** Discards a received {@link TimelineSealed}, which the node repeats on each connection. */
+  public void clearTimelineSeal() {
+    timelineSealed = false;
   }
 
   Inventory getInventory() {

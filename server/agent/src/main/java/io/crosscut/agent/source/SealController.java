@@ -4,6 +4,7 @@ import static io.crosscut.protocol.config.ClusterConfig.QUORUM;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.crosscut.agent.election.Election;
+import io.crosscut.agent.shipping.ReplicaGroup;
 import io.crosscut.agent.shipping.ReplicaGroups;
 import io.crosscut.agent.shipping.StandbyLink;
 import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
@@ -50,18 +51,7 @@ public final class SealController {
 
   /** Follows the standbys' requests, and returns their ids. Call it with each report. */
   public List<Long> updateSeal(Election election) {
-    if (!timelineSealed
-        && groups.listConnectedGroups().stream()
-            .flatMap(group -> group.getLinks().stream())
-            .anyMatch(StandbyLink::isTimelineSealed)) {
-      timelineSealed = true;
-      if (!sealed) {
-        LOGGER.warn(
-            "a planned switchover has ended timeline {}, so the source is sealed; if this host"
-                + " returned with an old disk, run 'crosscut stranded'",
-            context.hello().timeline());
-      }
-    }
+    updateTimelineSeal();
     if (election.isRefused()) {
       unsealAllowed = false;
       // A request can be cancelled, and this process could not unseal its source then.
@@ -92,6 +82,27 @@ public final class SealController {
   }
 
   /**
+   * A switchover fences two standbys of each group. So if two continue the timeline, the third has
+   * a switchover that {@code crosscut recover} has dropped.
+   */
+  private void updateTimelineSeal() {
+    boolean wasSealed = timelineSealed;
+    timelineSealed = false;
+    for (ReplicaGroup group : groups.listConnectedGroups()) {
+      if (hasUnfencedQuorum(group)) {
+        group.getLinks().forEach(StandbyLink::clearTimelineSeal);
+      }
+      timelineSealed |= group.getLinks().stream().anyMatch(StandbyLink::isTimelineSealed);
+    }
+    if (timelineSealed && !wasSealed && !sealed) {
+      LOGGER.warn(
+          "a planned switchover has ended timeline {}, so the source is sealed; if this host"
+              + " returned with an old disk, run 'crosscut stranded'",
+          context.hello().timeline());
+    }
+  }
+
+  /**
    * Returns whether a standby requests the seal, which then precedes later tasks of the source
    * thread.
    */
@@ -105,12 +116,17 @@ public final class SealController {
 
   /** Returns whether two standbys show that no switchover is in progress or has fenced them. */
   public boolean isKnownUnrequested() {
-    return listRequestIds().isEmpty()
-        && groups.getCurrentGroup().getLinks().stream()
-                .filter(link -> link.hasAcknowledgedWithin(MAX_ACKNOWLEDGEMENT_AGE_NANOS))
-                .filter(link -> !link.getAcknowledgement().orElseThrow().recovering())
-                .count()
-            >= QUORUM;
+    return listRequestIds().isEmpty() && hasUnfencedQuorum(groups.getCurrentGroup());
+  }
+
+  /** Returns whether two recovered standbys have recently acknowledged without a seal request. */
+  private static boolean hasUnfencedQuorum(ReplicaGroup group) {
+    return group.getLinks().stream()
+            .filter(link -> link.hasAcknowledgedWithin(MAX_ACKNOWLEDGEMENT_AGE_NANOS))
+            .map(link -> link.getAcknowledgement().orElseThrow())
+            .filter(last -> !last.recovering() && last.sealRequestId() == 0)
+            .count()
+        >= QUORUM;
   }
 
   private List<Long> listRequestIds() {

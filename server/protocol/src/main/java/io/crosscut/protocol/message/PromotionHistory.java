@@ -19,8 +19,8 @@ import java.util.stream.Stream;
  *     before {@code recoveryIds} were stored
  * @param recoveryIds a random id for each time that a node of this history has recovered without a
  *     peer. They pass only between nodes with the same fence and promotion
- * @param isDiskCurrent whether the node has recovered since its start. A node without {@code
- *     recoveryIds} may leave it false, which saves it a repeated {@code Hello}
+ * @param isDiskCurrent whether the node has recovered since its start. A node on timeline 1 without
+ *     {@code recoveryIds} may leave it false, which saves it a repeated {@code Hello}
  */
 public record PromotionHistory(
     int timeline,

@@ -70,21 +70,28 @@ final class PromotionComparison {
     updateHistory();
   }
 
-  /** Returns whether this node and {@code peerName} must not adopt each other's state. */
+  /**
+   * Returns whether this node and {@code peerName} must not adopt each other's state. An empty disk
+   * that adopted what the third node has dropped would recover with it, and then confirm it.
+   */
   boolean conflictsWith(String peerName) {
     PromotionHistory peerHistory = historiesByNode.get(peerName);
     return peerHistory != null
-        && (PromotionHistory.isDroppedBy(peerName, nodeName, historiesByNode)
+        && (isDropped(peerName)
             || PromotionHistory.isDroppedBy(nodeName, peerName, historiesByNode)
             || history.contradicts(peerHistory));
   }
 
   /** Returns whether the peers continue the backup without this node's fence or promotion. */
   boolean isOwnHistoryDropped() {
-    return historiesByNode.keySet().stream()
-            .anyMatch(name -> PromotionHistory.isDroppedBy(nodeName, name, historiesByNode))
+    return isDropped(nodeName)
         || historiesByNode.values().stream().filter(history::contradicts).count()
             == ClusterConfig.GROUP_SIZE - 1;
+  }
+
+  private boolean isDropped(String name) {
+    return historiesByNode.keySet().stream()
+        .anyMatch(other -> PromotionHistory.isDroppedBy(name, other, historiesByNode));
   }
 
   /** Returns whether both peers have shown a history. An empty disk has none. */
@@ -95,11 +102,12 @@ final class PromotionComparison {
 
   private PromotionHistory createHistory() {
     KnownMetadata metadata = writer.getMetadata();
+    int timeline = metadata.hasTimeline() ? metadata.getTimeline() : 0;
     return PromotionHistory.create(
-        metadata.hasTimeline() ? metadata.getTimeline() : 0,
+        timeline,
         metadata.getRetention(),
         loggedPromotions,
         recoveries.getIds(),
-        metadata.isDiskCurrent() && !recoveries.getIds().isEmpty());
+        metadata.isDiskCurrent() && (timeline > 1 || !recoveries.getIds().isEmpty()));
   }
 }

@@ -3,23 +3,22 @@ package io.crosscut.systemtests.simulation;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.admin.StandbyClient;
-import io.crosscut.admin.WatermarkReader;
 import io.crosscut.admin.decision.DecisionSession;
-import io.crosscut.platform.Platform;
+import io.crosscut.admin.decision.SealEvidence;
+import io.crosscut.admin.decision.SealRequester;
 import io.crosscut.protocol.config.ClusterConfig;
-import io.crosscut.protocol.message.CatalogProtocol.AcceptAbsence;
-import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.EvidenceProtocol.LateEvidence;
+import io.crosscut.protocol.message.ShippingProtocol.TimelineSealed;
 import io.crosscut.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Standbys that disagree on a promotion, while the former primary region keeps running. */
 final class DroppedPromotionScenarioTest extends StandbyGroupScenario {
@@ -63,6 +62,60 @@ final class DroppedPromotionScenarioTest extends StandbyGroupScenario {
     assertThat(countNewCuts()).as("cuts after the return").isPositive();
   }
 
+  /** KB2522. A standby that reaches no peer does not know that its switchover is dropped. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void droppedSwitchoverDoesNotSealProduction(boolean reachesPeers) {
+    simulation.getHost("standby-2").losePower();
+    SimulatedDisk.Snapshot oldDisk = simulation.getHost("standby-1").getDisk().takeSnapshot();
+    switchOverUnnoticed();
+    simulation.getHost("standby-0").losePower();
+    simulation.getHost("standby-1").rollBackDisk(oldDisk);
+    startStandbys(config, SURVIVORS);
+    SURVIVORS.forEach(this::acceptAbsence);
+    simulation.getNetwork().healAll();
+    simulation.runFor(SETTLING_DURATION);
+    assertThat(countSealedSources()).as("sealed sources before the return").isZero();
+    if (!reachesPeers) {
+      simulation.getNetwork().partition(List.of("standby-0"), SURVIVORS);
+    }
+
+    startStandbys(config, List.of("standby-0"));
+
+    assertThat(countSealedSources()).as("sealed sources after the return").isZero();
+    simulation.getNetwork().partition(region.hosts, SURVIVORS);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(countSealedSources())
+        .as("sealed sources while the agents reach only the returned standby")
+        .isEqualTo(reachesPeers ? 0 : region.sources.size());
+    simulation.getNetwork().heal(region.hosts, SURVIVORS);
+    simulation.runFor(SETTLING_DURATION);
+    assertThat(countSealedSources()).as("sealed sources after the link outage").isZero();
+  }
+
+  /** KB2567. */
+  @Test
+  void recoveryThatOnlyOneStandbyKnowsDropsNoPromotionOfTheOthers() {
+    List<String> promotedNames = List.of("standby-0", "standby-2");
+    simulation.getNetwork().partition(List.of("standby-0"), List.of("standby-1"));
+    simulation.getHost("standby-1").losePower();
+    startStandbys(config, List.of("standby-1"));
+    simulation.getNetwork().partitionOneWay(List.of("standby-1"), List.of("standby-2"));
+    acceptAbsence("standby-1");
+    simulation.getHost("standby-1").losePower();
+    simulation.getNetwork().resetConnections(List.of("standby-1"), List.of("standby-2"));
+    simulation.getNetwork().healAll();
+    simulation.runFor(SETTLING_DURATION);
+    promoteTimeline();
+
+    startStandbys(config, List.of("standby-1"));
+
+    assertThat(promotedNames)
+        .allSatisfy(name -> assertThat(createReport(name).obstacle()).isNull());
+    assertThat(STANDBYS.stream().map(this::createReport))
+        .allMatch(report -> report.timeline() == 2 && !report.recovering());
+  }
+
   /** Standby 2 ignores the evidence while it lags. Afterwards the agents reach only that node. */
   @Test
   void standbyThatLagsBehindAPromotionReceivesTheEvidenceAgain() {
@@ -102,8 +155,40 @@ final class DroppedPromotionScenarioTest extends StandbyGroupScenario {
     return createReport("standby-1").watermark().epoch() - startEpoch;
   }
 
+  private long countSealedSources() {
+    return region.sources.stream()
+        .filter(source -> region.getService(source.name).isSealed())
+        .count();
+  }
+
+  /** Commits a planned switchover, of whose end the agents learn nothing. */
+  private void switchOverUnnoticed() {
+    simulation
+        .getNetwork()
+        .setMessageFilter(
+            (_, message) -> message instanceof TimelineSealed ? List.of() : List.of(message));
+    awaitCommand(
+        platform -> {
+          DecisionSession session = new DecisionSession(platform, config);
+          SealRequester requester = session.requestSeal(1);
+          CompletableFuture<SealEvidence> evidence = new CompletableFuture<>();
+          platform
+              .loop()
+              .schedule(
+                  SETTLING_DURATION.toNanos(),
+                  () -> evidence.complete(requester.findEvidence().orElseThrow()));
+          return evidence.thenCompose(
+              seal ->
+                  session.promoteTimeline(
+                      new DecisionSession.PromotionRequest(
+                          2, new UUID(2, 2), "simulation", seal, SETTLING_DURATION)));
+        });
+    simulation.getNetwork().partition(region.hosts, STANDBYS);
+    simulation.getNetwork().setMessageFilter((_, message) -> List.of(message));
+  }
+
   private void promoteTimeline() {
-    runCommand(
+    awaitCommand(
         platform ->
             new DecisionSession(platform, config)
                 .promoteTimeline(
@@ -112,21 +197,6 @@ final class DroppedPromotionScenarioTest extends StandbyGroupScenario {
   }
 
   private void acceptAbsence(String name) {
-    runCommand(
-        platform -> {
-          StandbyClient node =
-              new WatermarkReader(platform, config).getNodes().get(STANDBYS.indexOf(name));
-          return node.sendQuery(
-              new AcceptAbsence("standby-0"), NodeReport.class, SETTLING_DURATION);
-        });
-  }
-
-  private void runCommand(Function<Platform, CompletableFuture<?>> command) {
-    CompletableFuture<Platform> started = new CompletableFuture<>();
-    CompletableFuture<?> result = started.thenCompose(command::apply);
-    var process = simulation.getHost("operator").startProcess("operator", started::complete);
-    simulation.runUntil("the command has ended", result::isDone, Scenario.TIMEOUT);
-    var _ = result.join();
-    process.kill();
+    acceptAbsence(config, name, "standby-0");
   }
 }

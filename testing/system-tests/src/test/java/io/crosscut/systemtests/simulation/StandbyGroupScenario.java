@@ -1,7 +1,10 @@
 package io.crosscut.systemtests.simulation;
 
+import io.crosscut.admin.WatermarkReader;
+import io.crosscut.platform.Platform;
 import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.frame.IntervalSet;
+import io.crosscut.protocol.message.CatalogProtocol.AcceptAbsence;
 import io.crosscut.protocol.message.CatalogProtocol.NodeReport;
 import io.crosscut.protocol.message.Retention;
 import io.crosscut.protocol.message.Watermark;
@@ -19,6 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Three standbys without a primary region and a checker, for directories outside the fault model.
@@ -74,6 +79,25 @@ abstract class StandbyGroupScenario {
 
   NodeReport createReport(String name) {
     return standbys.get(name).createReport(true);
+  }
+
+  /** Lets the standby {@code name} recover without {@code absentName}. */
+  void acceptAbsence(ClusterConfig config, String name, String absentName) {
+    awaitCommand(
+        platform ->
+            new WatermarkReader(platform, config)
+                .getNodes()
+                .get(SimulatedClusters.STANDBYS.indexOf(name))
+                .sendQuery(new AcceptAbsence(absentName), NodeReport.class, SETTLING_DURATION));
+  }
+
+  void awaitCommand(Function<Platform, CompletableFuture<?>> command) {
+    CompletableFuture<Platform> started = new CompletableFuture<>();
+    CompletableFuture<?> result = started.thenCompose(command::apply);
+    var process = simulation.getHost("operator").startProcess("operator", started::complete);
+    simulation.runUntil("the command has ended", result::isDone, Scenario.TIMEOUT);
+    var _ = result.join();
+    process.kill();
   }
 
   FrameStore openStore(String name) throws IOException {
