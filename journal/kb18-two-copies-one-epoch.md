@@ -60,3 +60,18 @@ that somebody did. Treating witnessed like stored needs none, and let both earli
 | The returning node discards its unsaved deltas | They can be the last copy of what the agent has trimmed, which is the more common case after a lost disk |
 | Every agent that restarts while the node is absent seeds again | A full seeding after each ordinary restart, for a case that needs a rollback too |
 | The returning node compares its unsaved deltas with its peers', and replaces those that differ | The right one. It needs a hash query, and a store that can replace a complete delta |
+
+## The returning node replaces its deltas
+
+The third remedy is now built, without a hash query. Before it, the returned node served the forgotten content for those cuts permanently, had no later cut of that source, and made status show a divergence.
+
+Its hash chain is broken where the two histories meet. With a broken chain it cannot have confirmed a later cut, so both peers have. Once a peer reports that it stores such a cut, `ChainRepairer` discards the deltas on both sides of the link,
+and repair fetches them. The link moves by one delta each 250 ms, until no foreign delta is left. The node's `writers` file exposes the rollback of the source, as before.
+
+**Test.** `ForgottenMarkerScenarioTest` fails without the fix. **Cost.** A checkpoint for each replaced delta, on that node only.
+
+**What remains.** A restore that reads those cuts from that node before their replacement still gets the forgotten content. That lasts while the node reaches no peer, or if the peers have saved no later cut of the generation.
+
+**The second record itself cannot be prevented.** Let the witness lose its disk, and the primary region return to a moment before the marker. Every reachable node is then in a state that also occurs without that marker,
+in which `recover` must let the backup continue. No bound on the skipped epochs exists, because one agent's lead has none. If the witness only reboots, as in the expected failure, an fsync before each manifest is stored would prevent it,
+at the cost that the table of options names. `recoveryWithoutAnIsolatedStandbyReopensNoneOfItsEpochs` therefore stays an expected failure.

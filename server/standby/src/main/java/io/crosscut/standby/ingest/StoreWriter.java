@@ -269,6 +269,12 @@ public final class StoreWriter implements BatchedStore {
         callback);
   }
 
+  /** See {@link FrameStore#discardBrokenLink}. */
+  public void discardBrokenLink(SequenceId sequence, long epoch, Consumer<Boolean> callback) {
+    checkpointMutex.submitTask(
+        deltaQueue::modifyStore, () -> deltaStore.discardBrokenLink(sequence, epoch), callback);
+  }
+
   /** Deletes {@code bases}, and the deltas that {@link FrameStore#expireDeltas} describes. */
   public void deleteData(
       List<SequenceId> bases, Map<SequenceId, Long> lastEpochs, Runnable callback) {

@@ -58,6 +58,7 @@ public final class LossDetector {
   private final Supplier<ExpiryCheckResult> expiryCheck;
   private final Consumer<MissingCuts> sender;
   private final RecentReports<MissingCuts> reports;
+  private final ChainRepairer chains;
   private Map<SequenceId, Stall> stalls = Map.of();
   private Map<Integer, List<LostCuts>> reportsByGroup = Map.of();
   private LostCuts lostCuts = LostCuts.NONE;
@@ -80,6 +81,7 @@ public final class LossDetector {
     this.alerts = alerts;
     this.expiryCheck = expiryCheck;
     this.sender = sender;
+    chains = new ChainRepairer(writer);
     reports = new RecentReports<>(platform.clock(), REPORT_EXPIRY_NANOS);
     platform.loop().scheduleRepeatedly(INTERVAL_NANOS, this::runInterval);
   }
@@ -197,6 +199,7 @@ public final class LossDetector {
             .isNewerThan(durableState.getTopology().getVersion())) {
       sendReport(durableState);
       updateStalls(durableState);
+      chains.discardBrokenLinks(reports.listRecent());
     }
     combineReports();
   }

@@ -37,6 +37,25 @@ final class ChainLinks {
     matchChain(epoch, manifest.getChain(), completeEpochs.contains(epoch + 1));
   }
 
+  /**
+   * Undoes {@link #addDelta} for the consecutive deltas {@code first} and {@code second}, whose
+   * link is broken. A broken link to a neighbour stays broken.
+   */
+  void removeBrokenLink(DeltaManifest first, DeltaManifest second, IntervalSet completeEpochs) {
+    long epoch = second.getEpoch();
+    brokenEpochs = brokenEpochs.subtract(IntervalSet.ofRange(epoch, epoch));
+    unmatchChain(epoch - 2, first.previousChain(), completeEpochs.contains(epoch - 2));
+    unmatchChain(epoch, second.getChain(), completeEpochs.contains(epoch + 1));
+  }
+
+  private void unmatchChain(long epoch, long chain, boolean neighbourComplete) {
+    if (neighbourComplete && !brokenEpochs.contains(epoch + 1)) {
+      unmatchedChains.put(epoch, chain);
+    } else {
+      unmatchedChains.remove(epoch);
+    }
+  }
+
   void expireThrough(long epoch) {
     unmatchedChains.headMap(epoch).clear();
     brokenEpochs = brokenEpochs.subtract(IntervalSet.ofRange(1, epoch));

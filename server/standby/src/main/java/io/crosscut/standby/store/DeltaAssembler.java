@@ -216,6 +216,14 @@ final class DeltaAssembler {
     }
   }
 
+  /** Removes two consecutive complete deltas that belong to different histories. */
+  void discardBrokenLink(DeltaManifest first, DeltaManifest second) {
+    IntervalSet epochs = IntervalSet.ofRange(first.getEpoch(), second.getEpoch());
+    links.removeBrokenLink(first, second, completeEpochs);
+    completeEpochs = completeEpochs.subtract(epochs);
+    corruptEpochs = corruptEpochs.subtract(epochs);
+  }
+
   /** Removes the deltas up to {@code epoch}, complete or not. */
   void expireThrough(long epoch) {
     expiredThrough = Math.max(expiredThrough, epoch);

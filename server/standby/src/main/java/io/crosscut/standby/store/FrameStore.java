@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class FrameStore implements Closeable {
   /**
    * Slow disk work that no cut should wait for. Any thread may perform it, concurrently with the
-   * store's, but not with another such write or with {@link #reopenDeltas}.
+   * store's, but not with another such write or with a method that writes a checkpoint.
    */
   @FunctionalInterface
   public interface DeferredWrite {
@@ -204,6 +204,32 @@ public final class FrameStore implements Closeable {
       writeCheckpoint();
     }
     return damaged;
+  }
+
+  /**
+   * Removes the deltas {@code epoch - 1} and {@code epoch} if the second does not continue the
+   * first, so that repair fetches both. Returns whether it did.
+   */
+  public boolean discardBrokenLink(SequenceId sequence, long epoch) throws IOException {
+    SequenceSnapshot content = createSnapshot().getSequence(sequence);
+    if (!content.brokenEpochs().contains(epoch)
+        || !content.isStored(epoch - 1)
+        || !content.isStored(epoch)) {
+      return false;
+    }
+    try (StoreReader reader = new StoreReader(disk, _ -> directory)) {
+      getAssembler(sequence)
+          .discardBrokenLink(
+              reader.readDelta(sequence, epoch - 1).manifest(),
+              reader.readDelta(sequence, epoch).manifest());
+    } catch (IOException _) {
+      // The scrubber finds this damage, and has the delta repaired.
+      return false;
+    }
+    changedSequences.add(sequence);
+    commit();
+    writeCheckpoint();
+    return true;
   }
 
   /**
