@@ -5,6 +5,7 @@ docs/reference/s3.md describes each request's effect.
 
 import functools
 import re
+import sys
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from contextvars import ContextVar
@@ -38,7 +39,11 @@ _UNEVALUATED_STATUS_CODES = {401, 408, 429}
 _UNEVALUATED_ERROR_CODES = {"AccessDenied", "InternalError", "SlowDown"}
 _INVALID_KEY_CODES = {"XMinioInvalidObjectName", "XMinioInvalidResourceName", "KeyTooLongError"}
 _RECENT_VERSION_COUNT = 16
-_MAX_LOOKUP_PAGE_COUNT = 4
+_PAGE_SIZE = 1000
+# Bounds the delay of one request in a range with many deleted keys.
+_MAX_VERSION_COUNT = 32_000
+# Every later page of a listing would repeat the lookup of the earlier ones.
+_MAX_VERSION_COUNT_FROM_UNKNOWN_START = 4000
 _MAX_CONTINUATION_COUNT = 1024
 
 _is_lookup = ContextVar("crosscut_is_lookup", default=False)
@@ -104,7 +109,9 @@ class _ClientHooks:
                 context["crosscut_is_source_recorded"] = bool(
                     _parse_copy_source(params).get("VersionId")
                 )
-            recorder.record_intent(keys)
+            if not recorder.record_intent(keys) and request.get("MetadataDirective") == "REPLACE":
+                # Without the journal, only a version's own metadata can have its token.
+                params["Metadata"] = _add_token(request, recorder.create_put_token())
         if model.name == "DeleteObjects" and "Delete" in request:
             # A quiet reply would name no delete markers.
             params["Delete"] = {**request["Delete"], "Quiet": False}
@@ -170,11 +177,16 @@ class _ClientHooks:
 
     def _record_versions(self, recorder: DependencyRecorder, request: Fields, page: Fields) -> None:
         versions = _list_versions(page)
+        prefixes = [entry["Prefix"] for entry in page.get("CommonPrefixes", [])]
         if request.get("EncodingType"):
             versions = [replace(each, key=unquote_plus(each.key)) for each in versions]
+            prefixes = _decode_keys(prefixes)
+        for prefix in prefixes:
+            # A common prefix shows only that it has a version. The first can be a placeholder.
+            if not (first_page := self._look_up_versions(recorder, Prefix=prefix, MaxKeys=2)):
+                break
+            versions += _list_versions(first_page)
         recorder.record_reads(versions)
-        if page.get("CommonPrefixes"):
-            recorder.context.record_omission()
 
     def _record_deletions(
         self, recorder: DependencyRecorder, request: Fields, reply: Fields
@@ -262,6 +274,26 @@ class _ClientHooks:
         elif key.startswith("/") and key.strip("/"):
             # MinIO removes the leading and the repeated slashes of such a key, and AWS keeps them.
             self._record_key(recorder, re.sub("/+", "/", key)[1:])
+        elif page and "/" in key:
+            self._record_hidden_key(recorder, key)
+
+    def _record_hidden_key(self, recorder: DependencyRecorder, key: str) -> None:
+        """MinIO serves ``a/b``, but does not list it while ``a`` has a version."""
+        previous = _is_lookup.set(True)
+        try:
+            reply = self._client.head_object(Bucket=recorder.bucket, Key=key)
+            recorder.record_reads([_create_version({**reply, "Key": key})])
+        except BotoCoreError:
+            recorder.context.record_omission()
+        except ClientError as failure:
+            metadata = failure.response["ResponseMetadata"]
+            if metadata["HTTPStatusCode"] >= 500:
+                recorder.context.record_omission()
+            elif version_id := metadata["HTTPHeaders"].get("x-amz-version-id"):
+                # The key has no version unless the reply names one, such as a delete marker.
+                recorder.record_reads([Version(key, version_id)])
+        finally:
+            _is_lookup.reset(previous)
 
     def _record_page(self, recorder: DependencyRecorder, request: Fields, page: Fields) -> None:
         """Record the versions and delete markers in the key range of a plain listing's page."""
@@ -285,27 +317,22 @@ class _ClientHooks:
                 return True
             return last_key in prefixes and key.startswith(last_key)
 
-        self._record_range(recorder, request.get("Prefix", ""), start_key, is_in_range)
-
-    def _record_range(
-        self,
-        recorder: DependencyRecorder,
-        prefix: str,
-        start_key: str,
-        is_in_range: Callable[[str], bool],
-    ) -> None:
-        markers = {"KeyMarker": start_key} if start_key else {}
-        for _ in range(_MAX_LOOKUP_PAGE_COUNT):
-            if not (page := self._look_up_versions(recorder, Prefix=prefix, **markers)):
+        is_start_known = bool(start_key) or "ContinuationToken" not in request
+        remaining_count = (
+            _MAX_VERSION_COUNT if is_start_known else _MAX_VERSION_COUNT_FROM_UNKNOWN_START
+        )
+        lookup: Fields = {"KeyMarker": start_key} if start_key else {}
+        prefix = request.get("Prefix", "")
+        while remaining_count > 0:
+            if not (reply := self._look_up_versions(recorder, Prefix=prefix, **lookup)):
                 return
-            listed = _list_versions(page)
+            listed = _list_versions(reply)
             versions = [version for version in listed if is_in_range(version.key)]
             recorder.record_reads(versions)
-            if not page.get("IsTruncated") or len(versions) < len(listed):
+            if not reply.get("IsTruncated") or len(versions) < len(listed):
                 return
-            markers = {"KeyMarker": page["NextKeyMarker"]}
-            if page.get("NextVersionIdMarker"):
-                markers["VersionIdMarker"] = page["NextVersionIdMarker"]
+            remaining_count -= len(listed) or _PAGE_SIZE
+            lookup = _create_next_lookup(reply, prefixes)
         recorder.context.record_omission()
 
     def _look_up_versions(self, recorder: DependencyRecorder, **request: Any) -> Fields | None:
@@ -371,6 +398,32 @@ def _create_version(entry: Fields) -> Version:
 def _list_versions(page: Fields) -> list[Version]:
     entries = page.get("Versions", []) + page.get("DeleteMarkers", [])
     return [_create_version(entry) for entry in entries]
+
+
+def _create_next_lookup(page: Fields, common_prefixes: list[str]) -> Fields:
+    """Return the markers after ``page``, or after its last key or common prefix.
+
+    The reply cannot depend on a key's old versions, and a common prefix shows only that it has
+    some current object.
+    """
+    keys = sorted(version.key for version in _list_versions(page))[-_RECENT_VERSION_COUNT:]
+    if len(keys) == _RECENT_VERSION_COUNT:
+        current_keys = [
+            entry["Key"]
+            for entry in page.get("Versions", [])
+            if entry.get("IsLatest") and not _create_version(entry).is_directory_placeholder()
+        ]
+        for prefix in common_prefixes:
+            marker = prefix + chr(sys.maxunicode)
+            is_last = keys[0].startswith(prefix) and keys[-1] < marker
+            if is_last and any(key.startswith(prefix) for key in current_keys):
+                return {"KeyMarker": marker, "MaxKeys": _RECENT_VERSION_COUNT}
+        if keys[0] == keys[-1]:
+            return {"KeyMarker": keys[-1], "MaxKeys": _RECENT_VERSION_COUNT}
+    markers = {"KeyMarker": page["NextKeyMarker"]}
+    if page.get("NextVersionIdMarker"):
+        markers["VersionIdMarker"] = page["NextVersionIdMarker"]
+    return markers
 
 
 def _decode_keys(keys: list[str]) -> list[str]:

@@ -37,6 +37,10 @@ class Version:
     version_id: str
     modified_second: int = 0
 
+    def is_directory_placeholder(self) -> bool:
+        """Return whether this is one of MinIO's unversioned directory keys."""
+        return self.key.endswith("/") and self.version_id == "null"
+
 
 class JournalPublisher:
     """Publishes entries. A Kafka outage delays callers only until its first timeout."""
@@ -203,5 +207,5 @@ def _format_item_ids(versions: Sequence[Version]) -> list[str]:
     return [
         f"{version.version_id} {version.modified_second} {version.key}"
         for version in versions
-        if not (version.key.endswith("/") and version.version_id == "null")
+        if not version.is_directory_placeholder()
     ]

@@ -86,3 +86,50 @@ class ReplyTest(unittest.TestCase):
             seconds = [item[1] for item in items if item[0] == version_id]
             self.assertEqual(len(seconds), expected_count)
             self.assertNotIn("0", seconds)
+
+    def test_copy_that_replaces_the_metadata_has_a_token_without_the_journal(self) -> None:
+        version_id = self.put_object()
+        with DependencyContext().make_current():
+            self.s3.copy_object(
+                Bucket=self.bucket,
+                Key="copy",
+                CopySource={"Bucket": self.bucket, "Key": "key"},
+                MetadataDirective="REPLACE",
+            )
+
+        metadata = self.plain_s3.head_object(Bucket=self.bucket, Key="copy")["Metadata"]
+        token = DependencyToken.decode_text(metadata["crosscut-token"][9:])
+        self.assertTrue(token.is_complete)
+        self.assertIn(version_id, str(token.dependencies))
+
+    def test_listing_needs_few_versions_of_a_large_directory_or_a_busy_key(self) -> None:
+        keys = [f"a+b/{number}" for number in range(40)] + ["busy"] * 40 + ["last"]
+        for key in keys:
+            self.plain_s3.put_object(Bucket=self.bucket, Key=key, Body=b"1")
+        self.s3.meta.events.register(
+            "provide-client-params.s3.ListObjectVersions",
+            lambda params, **_: params.update(MaxKeys=params.get("MaxKeys", 16)),
+        )
+        requests: dict[str, dict[str, Any]] = {
+            "list_objects_v2": {},
+            "list_object_versions": {"MaxKeys": 1000},
+        }
+        for name, request in requests.items():
+            with self.subTest(name), DependencyContext().make_current() as context:
+                getattr(self.s3, name)(Bucket=self.bucket, Delimiter="/", **request)
+
+                token = context.get_token()
+                self.assertTrue(token.is_complete)
+                self.assertLess(len(token.dependencies), 50)
+                for key in ("a+b/0", "busy", "last"):
+                    self.assertIn(key, str(token.dependencies))
+
+    def test_reply_reveals_a_key_that_another_object_hides(self) -> None:
+        self.put_object()
+        request = {"Bucket": self.bucket, "Key": "key/hidden"}
+        for write in (self.plain_s3.put_object, self.plain_s3.delete_object):
+            version_id = write(**request)["VersionId"]
+
+            items = self.list_items(self.s3.get_object_acl, **request)
+
+            self.assertIn(version_id, [item[0] for item in items])

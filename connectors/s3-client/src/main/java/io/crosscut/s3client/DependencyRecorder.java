@@ -19,9 +19,7 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
 
   /** Returns the metadata of a single-request upload, with the context's token. */
   Map<String, String> addToken(String key, Map<String, String> metadata) {
-    Map<String, String> result =
-        MetadataToken.addToken(
-            names.bucket(), key, metadata, MetadataToken.addNonce(names, startWrite().getToken()));
+    Map<String, String> result = addContextToken(key, metadata);
     if (result.containsKey(MetadataToken.METADATA_KEY)) {
       return result;
     }
@@ -34,6 +32,12 @@ record DependencyRecorder(BucketNames names, DependencyContext context, JournalP
             metadata,
             MetadataToken.addNonce(names, DependencyToken.createToken(List.of(intent.join()))))
         : result;
+  }
+
+  /** Returns {@code metadata} with the context's token, or without any if that does not fit. */
+  Map<String, String> addContextToken(String key, Map<String, String> metadata) {
+    return MetadataToken.addToken(
+        names.bucket(), key, metadata, MetadataToken.addNonce(names, startWrite().getToken()));
   }
 
   /**

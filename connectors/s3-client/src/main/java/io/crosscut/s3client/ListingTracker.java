@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
@@ -31,12 +30,32 @@ final class ListingTracker {
       };
 
   /** The greatest key or common prefix of a truncated page. */
-  private record PageEnd(String key, boolean isPrefix) {}
+  record PageEnd(String key, boolean isPrefix) {}
+
+  /**
+   * The keys that a page covers.
+   *
+   * @param isStartKnown false if the page can start long after {@code startAfter}
+   * @param end null for the last page
+   */
+  record KeyRange(
+      @Nullable String startAfter,
+      boolean isStartKnown,
+      @Nullable PageEnd end,
+      List<String> commonPrefixes) {
+    /** {@code key} follows {@code startAfter}. */
+    boolean containsKey(String key) {
+      return end == null
+          || VersionLookup.compareKeys(key, end.key()) <= 0
+          || (end.isPrefix() && key.startsWith(end.key()));
+    }
+  }
 
   void recordPage(VersionLookup lookup, ListObjectsRequest request, ListObjectsResponse page) {
     PageEnd end =
         findEnd(page.isTruncated(), page.contents(), page.commonPrefixes(), page.encodingType());
-    lookup.recordRange(request.prefix(), request.marker(), createRangeTest(end));
+    List<String> prefixes = decodePrefixes(page.commonPrefixes(), page.encodingType());
+    lookup.recordRange(request.prefix(), new KeyRange(request.marker(), true, end, prefixes));
   }
 
   void recordPage(VersionLookup lookup, ListObjectsV2Request request, ListObjectsV2Response page) {
@@ -53,7 +72,9 @@ final class ListingTracker {
             List.of(request.bucket(), page.nextContinuationToken()), end.key());
       }
     }
-    lookup.recordRange(request.prefix(), startAfter, createRangeTest(end));
+    boolean isStartKnown = request.continuationToken() == null || startAfter != null;
+    List<String> prefixes = decodePrefixes(page.commonPrefixes(), page.encodingType());
+    lookup.recordRange(request.prefix(), new KeyRange(startAfter, isStartKnown, end, prefixes));
   }
 
   /** Returns null for the last page. */
@@ -72,10 +93,8 @@ final class ListingTracker {
         : null;
   }
 
-  private static Predicate<String> createRangeTest(@Nullable PageEnd end) {
-    return key ->
-        end == null
-            || VersionLookup.compareKeys(key, end.key()) <= 0
-            || (end.isPrefix() && key.startsWith(end.key()));
+  private static List<String> decodePrefixes(
+      List<CommonPrefix> prefixes, @Nullable EncodingType encoding) {
+    return prefixes.stream().map(entry -> decodeKey(entry.prefix(), encoding)).toList();
   }
 }

@@ -41,6 +41,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Request;
@@ -132,8 +133,14 @@ final class TrackingInterceptor implements ExecutionInterceptor {
       request = pinCopySource(call, copy, attributes);
     }
     List<String> keys = listWrittenKeys(call);
-    if (!keys.isEmpty()) {
-      recorder.recordIntent(keys);
+    if (!keys.isEmpty()
+        && !recorder.recordIntent(keys)
+        && request instanceof CopyObjectRequest copy
+        && copy.metadataDirective() == MetadataDirective.REPLACE) {
+      // Without the journal, only a version's own metadata can have its token.
+      return copy.toBuilder()
+          .metadata(recorder.addContextToken(keys.get(0), copy.metadata()))
+          .build();
     }
     if (request instanceof DeleteObjectsRequest batch && isQuiet(batch)) {
       // A quiet reply would name no delete markers.
@@ -195,9 +202,7 @@ final class TrackingInterceptor implements ExecutionInterceptor {
       listings.recordPage(lookup, (ListObjectsRequest) call.request(), page);
     } else if (response instanceof ListObjectVersionsResponse page) {
       recorder.recordReads(VersionLookup.listReferences(page));
-      if (!page.commonPrefixes().isEmpty()) {
-        call.context().recordOmission();
-      }
+      lookup.recordCommonPrefixes(page);
     } else if (response instanceof DeleteObjectsResponse result) {
       recordDeletions(call, lookup, result);
     } else if (!(response instanceof GetObjectAttributesResponse)) {

@@ -9,12 +9,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
@@ -33,7 +33,13 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
   /** Marks the requests of this class, which the interceptor must not track. */
   static final ExecutionAttribute<Boolean> IS_LOOKUP = new ExecutionAttribute<>("CrosscutIsLookup");
 
-  private static final int MAX_PAGE_COUNT = 4;
+  /** Bounds the delay of one request in a range with many deleted keys. */
+  private static final int MAX_VERSION_COUNT = 32_000;
+
+  /** Every later page of a listing would repeat the lookup of the earlier ones. */
+  private static final int MAX_VERSION_COUNT_FROM_UNKNOWN_START = 4000;
+
+  private static final String MAX_CHARACTER = Character.toString(Character.MAX_CODE_POINT);
   private static final int PAGE_SIZE = 1000;
 
   /** Covers the version that a reply has shown, and those written since. */
@@ -74,10 +80,13 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
     try {
       List<VersionReference> versions = listRecentVersions(key);
       String normalizedKey = VersionReference.normalizeKey(key);
-      recorder.recordReads(
-          versions.isEmpty() && !normalizedKey.equals(key)
-              ? listRecentVersions(normalizedKey)
-              : versions);
+      if (versions.isEmpty() && !normalizedKey.equals(key)) {
+        versions = listRecentVersions(normalizedKey);
+      }
+      recorder.recordReads(versions);
+      if (versions.isEmpty() && normalizedKey.indexOf('/') > 0) {
+        recordHiddenKey(key);
+      }
     } catch (SdkException e) {
       recorder.context().recordOmission();
     }
@@ -113,30 +122,100 @@ record VersionLookup(S3Client client, S3Request origin, DependencyRecorder recor
   }
 
   /**
-   * Records all versions under {@code prefix} after {@code startAfter}, up to the first key that
-   * fails {@code isInRange}. Delete markers count, because a listing also reveals absent keys.
+   * Records the versions under {@code prefix} in {@code range}. Delete markers count, because a
+   * listing also reveals absent keys.
    */
-  void recordRange(
-      @Nullable String prefix, @Nullable String startAfter, Predicate<String> isInRange) {
+  void recordRange(@Nullable String prefix, ListingTracker.KeyRange range) {
     ListObjectVersionsRequest.Builder request =
-        startRequest(prefix).keyMarker(startAfter).maxKeys(PAGE_SIZE);
+        startRequest(prefix).keyMarker(range.startAfter()).maxKeys(PAGE_SIZE);
+    int remainingCount =
+        range.isStartKnown() ? MAX_VERSION_COUNT : MAX_VERSION_COUNT_FROM_UNKNOWN_START;
     try {
-      for (int pageCount = 0; pageCount < MAX_PAGE_COUNT; pageCount++) {
+      while (remainingCount > 0) {
         ListObjectVersionsResponse page = readPage(request);
         List<VersionReference> listed = listReferences(page);
         List<VersionReference> versions =
-            listed.stream().filter(version -> isInRange.test(version.key())).toList();
+            listed.stream().filter(version -> range.containsKey(version.key())).toList();
         recorder.recordReads(versions);
         if (!Boolean.TRUE.equals(page.isTruncated()) || versions.size() < listed.size()) {
           return;
         }
-        request
-            .keyMarker(decodeKey(page.nextKeyMarker(), page.encodingType()))
-            .versionIdMarker(page.nextVersionIdMarker());
+        remainingCount -= listed.isEmpty() ? PAGE_SIZE : listed.size();
+        findSkipMarker(page, listed, range.commonPrefixes())
+            .ifPresentOrElse(
+                key -> request.keyMarker(key).versionIdMarker(null).maxKeys(RECENT_VERSION_COUNT),
+                () ->
+                    request
+                        .keyMarker(decodeKey(page.nextKeyMarker(), page.encodingType()))
+                        .versionIdMarker(page.nextVersionIdMarker())
+                        .maxKeys(PAGE_SIZE));
       }
       recorder.context().recordOmission();
     } catch (SdkException e) {
       recorder.context().recordOmission();
+    }
+  }
+
+  /** Records one version under each common prefix of {@code page}, which shows no more. */
+  void recordCommonPrefixes(ListObjectVersionsResponse page) {
+    List<VersionReference> versions = new ArrayList<>();
+    try {
+      for (CommonPrefix entry : page.commonPrefixes()) {
+        String prefix = decodeKey(entry.prefix(), page.encodingType());
+        // The first entry can be MinIO's placeholder of the directory.
+        versions.addAll(listReferences(readPage(startRequest(prefix).maxKeys(2))));
+      }
+    } catch (SdkException e) {
+      recorder.context().recordOmission();
+    }
+    recorder.recordReads(versions);
+  }
+
+  /**
+   * Returns the key marker after the last key or common prefix of {@code page}, if the reply cannot
+   * depend on its further versions. A common prefix shows only that it has some current object.
+   */
+  private static Optional<String> findSkipMarker(
+      ListObjectVersionsResponse page, List<VersionReference> listed, List<String> commonPrefixes) {
+    List<String> keys =
+        listed.stream().map(VersionReference::key).sorted(VersionLookup::compareKeys).toList();
+    if (keys.size() < RECENT_VERSION_COUNT) {
+      return Optional.empty();
+    }
+    String lastKey = keys.get(keys.size() - 1);
+    String earlierKey = keys.get(keys.size() - RECENT_VERSION_COUNT);
+    return commonPrefixes.stream()
+        .filter(prefix -> earlierKey.startsWith(prefix) && lastKey.startsWith(prefix))
+        .filter(prefix -> hasCurrentObject(page, prefix))
+        .map(prefix -> prefix + MAX_CHARACTER)
+        .filter(marker -> compareKeys(marker, lastKey) > 0)
+        .findFirst()
+        .or(() -> Optional.of(lastKey).filter(earlierKey::equals));
+  }
+
+  private static boolean hasCurrentObject(ListObjectVersionsResponse page, String prefix) {
+    return page.versions().stream()
+        .filter(entry -> Boolean.TRUE.equals(entry.isLatest()))
+        .map(
+            entry ->
+                VersionReference.createReference(
+                    decodeKey(entry.key(), page.encodingType()), entry.versionId(), null))
+        .anyMatch(version -> version.key().startsWith(prefix) && !version.isDirectoryPlaceholder());
+  }
+
+  /** MinIO serves {@code a/b}, but does not list it while {@code a} has a version. */
+  private void recordHiddenKey(String key) {
+    try {
+      recordHead(key, null);
+    } catch (S3Exception e) {
+      if (e.statusCode() >= 500 || e.awsErrorDetails() == null) {
+        throw e;
+      }
+      // The key has no version unless the reply names one, such as a delete marker.
+      e.awsErrorDetails()
+          .sdkHttpResponse()
+          .firstMatchingHeader("x-amz-version-id")
+          .ifPresent(id -> recorder.recordReads(List.of(new VersionReference(key, id, 0))));
     }
   }
 

@@ -8,12 +8,19 @@ import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.s3client.VersionReference;
 import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.core.SdkRequest;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ObjectAttributes;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.Tag;
@@ -119,6 +126,51 @@ class RevealingReplyTest {
     backup.cutDependencies(context.getToken().dependencies());
 
     assertThat(backup.missing).isEmpty();
+  }
+
+  /** KB1005. With pages of 16 versions, each case needs more than four. */
+  @ParameterizedTest
+  @ValueSource(strings = {"v2", "versions"})
+  void largeListingRevealsEachKeyAndOneObjectOfEachDirectory(String operation) throws Exception {
+    List<String> deletedKeys = IntStream.range(0, 70).mapToObj(n -> "deleted/" + n).toList();
+    deletedKeys.parallelStream().forEach(key -> putText(key, "1"));
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    deletedKeys.parallelStream().forEach(key -> bucket.deleteKey(bucket.plainClient, key));
+    IntStream.range(0, 70).parallel().forEach(number -> putText("a+b/" + number, "1"));
+    IntStream.range(0, 40).forEach(number -> putText("busy", "" + number));
+    putText("deleted/last", "1");
+    putText("last", "1");
+    ExecutionInterceptor smallPages =
+        new ExecutionInterceptor() {
+          @Override
+          public SdkRequest modifyRequest(Context.ModifyRequest call, ExecutionAttributes all) {
+            return call.request() instanceof ListObjectVersionsRequest list
+                    && list.delimiter() == null
+                ? list.toBuilder().maxKeys(Math.min(16, list.maxKeys())).build()
+                : call.request();
+          }
+        };
+    S3Client client = bucket.openTrackedClient(bucket.openTracker(), smallPages);
+    DependencyContext reader = new DependencyContext();
+
+    try (DependencyContext.Scope _ = reader.makeCurrent()) {
+      if (operation.equals("v2")) {
+        client.listObjectsV2(r -> r.bucket(bucket.name).delimiter("/"));
+      } else {
+        client.listObjectVersions(r -> r.bucket(bucket.name).delimiter("/"));
+      }
+    }
+
+    assertThat(reader.getToken().isComplete()).isTrue();
+    backup.cutDependencies(reader.getToken().dependencies());
+    assertThat(backup.missing).isEmpty();
+    assertThat(backup.getTexts()).containsKeys("a+b/0", "last").containsEntry("busy", "39");
+    if (operation.equals("v2")) {
+      assertThat(backup.getTexts().keySet())
+          .filteredOn(key -> key.startsWith("deleted/"))
+          .containsExactly("deleted/last");
+    }
+    assertThat(backup.getTexts()).doesNotContainKey("a+b/9");
   }
 
   private void copyVersion(S3Client client, String versionId) {
