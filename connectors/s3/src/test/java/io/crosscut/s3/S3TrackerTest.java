@@ -401,7 +401,34 @@ class S3TrackerTest {
     assertThat(backup.untrackedCount).isZero();
   }
 
-  /** The journal and the bucket are as they would be if the version were that of the intent. */
+  /** KB1006. The journal shows that the intent has another result. */
+  @Test
+  void unwrappedPutBeforeATrackedDeletionIsUntracked() throws Exception {
+    ItemDependency put = bucket.putText(bucket.plainClient, key, "new");
+    DependencyContext context = createContext(1);
+    runInContext(context, () -> bucket.deleteKey(client, key));
+    waitUntil(() -> isCompacted(context));
+
+    backup.cutDependencies(List.of(put));
+
+    assertThat(backup.untrackedCount).isOne();
+  }
+
+  @Test
+  void putOfAnotherClientIsNotTheResultOfAnIntent() throws Exception {
+    bucket.publishRecord(
+        new JournalEntry(JournalEntry.Kind.INTENT, DependencyToken.EMPTY, List.of(key))
+            .encodeEntry());
+    DependencyContext context = createContext(1);
+    runInContext(context, () -> bucket.putText(client, key, "new"));
+    waitUntil(() -> isCompacted(context));
+
+    backup.cutDependencies(List.of(bucket.deleteKey(bucket.plainClient, key)));
+
+    assertThat(backup.untrackedCount).isZero();
+  }
+
+  /** The journal and the bucket are as they would be if the intent's client had been killed. */
   @Test
   @KnownBug(ids = "KB1006", failure = "untracked writes")
   void versionThatRacesWithAnIntentIsUntracked() throws Exception {
@@ -430,6 +457,33 @@ class S3TrackerTest {
 
     assertThat(backup.getTexts()).doesNotContainKey(key);
     assertThat(backup.dependencies).as("dependencies of the deletion").contains(createRow(1));
+  }
+
+  /** KB1017. */
+  @Test
+  void copyThatReplacesTheMetadataHasItsDependenciesWithoutKafka() throws Exception {
+    try (PortReservation ports = new PortReservation();
+        S3Tracker cutOff = openCutOffTracker(ports)) {
+      S3Client cutOffClient = bucket.openTrackedClient(cutOff);
+      runInContext(
+          createContext(1),
+          () ->
+              cutOffClient.copyObject(
+                  request ->
+                      request
+                          .sourceBucket(bucket.name)
+                          .sourceKey(key + ".source")
+                          .destinationBucket(bucket.name)
+                          .destinationKey(key)
+                          .metadataDirective("REPLACE")
+                          .metadata(Map.of("owner", "ann"))));
+    }
+
+    backup.cutAllItems();
+
+    assertCutHas(Write.COPY);
+    assertThat(client.headObject(r -> r.bucket(bucket.name).key(key)).metadata())
+        .isEqualTo(Map.of("owner", "ann"));
   }
 
   @Test

@@ -17,19 +17,20 @@ import io.crosscut.s3.log.MarkerNode.Entry;
 import io.crosscut.s3client.BucketNames;
 import io.crosscut.s3client.JournalEntry;
 import io.crosscut.s3client.JournalEntry.Kind;
+import io.crosscut.s3client.MetadataToken;
 import io.crosscut.s3client.VersionReference;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects what one step adds to a marker. It changes nothing, so a failed one is discarded. */
@@ -225,8 +226,12 @@ final class MarkerDraft {
       if (state != null) {
         if (resolution.unlistedMarkers().contains(state.version())
             && state.version().modifiedSecond() > provenSecond) {
-          resolutions.set(
-              index, KeyResolver.resolveByListing(bucket, versionIndex, requestList.get(index)));
+          Resolution listed =
+              KeyResolver.resolveByListing(bucket, versionIndex, requestList.get(index));
+          // The listing lacks a hidden key, and a delete marker that has just expired.
+          if (listed.missingIds().isEmpty()) {
+            resolutions.set(index, listed);
+          }
         }
         return;
       }
@@ -294,9 +299,8 @@ final class MarkerDraft {
   }
 
   /**
-   * Adds the tokens of versions that join the cut ahead of their journal entries. An intent is
-   * acknowledged before its write starts, so it is below an end that is read after the version.
-   * Only its token is taken: the journal before it would pull in newer versions.
+   * Adds the tokens of versions that join the cut ahead of their journal entries. Of an intent,
+   * only the token is taken: the journal before it would pull in newer versions.
    */
   private void addUnjournaledTokens(
       Bucket bucket,
@@ -304,71 +308,66 @@ final class MarkerDraft {
       Journal journal,
       long startOffset)
       throws IOException {
-    Map<VersionName, DependencyToken> writeTokens = new HashMap<>();
-    Map<String, List<DependencyToken>> intentTokens = new HashMap<>();
-    metadataTokens.keySet().forEach(version -> intentTokens.put(version.key(), new ArrayList<>()));
-    var _ =
-        journal.readEntries(
-            startOffset,
-            journal.readEndOffset(),
-            (entry, _) -> {
-              collectTokens(entry, writeTokens, intentTokens);
-              return true;
-            });
-    List<Map.Entry<ObjectVersion, DependencyToken>> unconfirmedPuts = new ArrayList<>();
+    AtomicLong nextOffset = new AtomicLong(startOffset);
+    JournalTail tail =
+        new JournalTail(
+            metadataTokens.keySet(),
+            consumer ->
+                nextOffset.set(
+                    journal.readEntries(
+                        nextOffset.get(),
+                        journal.readEndOffset(),
+                        (entry, _) -> {
+                          consumer.accept(entry);
+                          return true;
+                        })),
+            (key, versionId) ->
+                bucket
+                    .describeVersion(key, versionId)
+                    .map(found -> MetadataToken.readToken(bucket.getName(), key, found.metadata()))
+                    .filter(DependencyToken::isComplete)
+                    .isEmpty());
+    Set<ObjectVersion> tokenlessVersions = findTokenlessVersions(bucket, metadataTokens, tail);
+    // The client of such a version's intent has failed, or is slow.
+    Set<ObjectVersion> intendedVersions =
+        Set.copyOf(tail.awaitResults(List.copyOf(tokenlessVersions)));
     metadataTokens.forEach(
         (version, metadataToken) -> {
-          DependencyToken writeToken =
-              writeTokens.get(new VersionName(version.key(), version.versionId()));
+          DependencyToken writeToken = tail.findWriteToken(version).orElse(null);
           if (writeToken != null) {
             addToken(writeToken);
             return;
           }
-          List<DependencyToken> intents = intentTokens.getOrDefault(version.key(), List.of());
+          List<DependencyToken> intents = tail.listIntentTokens(version);
           metadataToken.dependencies().forEach(dependencies::addDependency);
           intents.forEach(intent -> intent.dependencies().forEach(dependencies::addDependency));
           boolean isTracked =
-              intents.isEmpty()
-                  ? metadataToken.isComplete()
-                  : intents.stream().allMatch(DependencyToken::isComplete);
+              intendedVersions.contains(version)
+                  ? intents.stream().allMatch(DependencyToken::isComplete)
+                  : !tokenlessVersions.contains(version);
           untrackedCount += isTracked ? 0 : 1;
-          if (isTracked && intents.isEmpty()) {
-            unconfirmedPuts.add(Map.entry(version, metadataToken));
-          }
         });
-    untrackedCount +=
-        Collections.frequency(
-            ParallelCalls.mapInParallel(
-                unconfirmedPuts,
-                put -> InheritedTokens.isInherited(bucket, names, put.getKey(), put.getValue())),
-            true);
   }
 
-  private static void collectTokens(
-      JournalEntry entry,
-      Map<VersionName, DependencyToken> writeTokens,
-      Map<String, List<DependencyToken>> intentTokens) {
-    for (String item : entry.items()) {
-      if (entry.kind() == Kind.INTENT) {
-        findStoredKey(item, intentTokens.keySet())
-            .map(intentTokens::get)
-            .ifPresent(tokens -> tokens.add(entry.token()));
-      } else if (entry.kind() == Kind.WRITE) {
-        VersionReference.parseItemId(item)
-            .flatMap(
-                reference ->
-                    findStoredKey(reference.key(), intentTokens.keySet())
-                        .map(key -> new VersionName(key, reference.versionId())))
-            .ifPresent(version -> writeTokens.put(version, entry.token()));
-      }
-    }
-  }
-
-  /** Returns the one of {@code storedKeys} that a client can mean by {@code key}. */
-  private static Optional<String> findStoredKey(String key, Set<String> storedKeys) {
-    return Stream.of(key, VersionReference.normalizeKey(key))
-        .filter(storedKeys::contains)
-        .findFirst();
+  /** Returns the versions that have neither a journal entry nor a complete token of their own. */
+  private Set<ObjectVersion> findTokenlessVersions(
+      Bucket bucket, Map<ObjectVersion, DependencyToken> metadataTokens, JournalTail tail)
+      throws IOException {
+    List<Map.Entry<ObjectVersion, DependencyToken>> unjournaled =
+        metadataTokens.entrySet().stream()
+            .filter(entry -> tail.findWriteToken(entry.getKey()).isEmpty())
+            .toList();
+    List<Boolean> tokenlessFlags =
+        ParallelCalls.mapInParallel(
+            unjournaled,
+            entry ->
+                !entry.getValue().isComplete()
+                    || InheritedTokens.isInherited(
+                        bucket, names, entry.getKey(), entry.getValue()));
+    return IntStream.range(0, unjournaled.size())
+        .filter(tokenlessFlags::get)
+        .mapToObj(index -> unjournaled.get(index).getKey())
+        .collect(Collectors.toSet());
   }
 
   private void addToken(DependencyToken token) {

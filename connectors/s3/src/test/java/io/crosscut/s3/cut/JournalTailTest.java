@@ -1,0 +1,63 @@
+package io.crosscut.s3.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.s3.bucket.ObjectVersion;
+import io.crosscut.s3client.JournalEntry;
+import io.crosscut.s3client.JournalEntry.Kind;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** KB1006. The second batch of each case arrives while the closure waits. */
+class JournalTailTest {
+  private static final ObjectVersion VERSION = new ObjectVersion("key", "required", 1, 0, true);
+  private static final JournalEntry INTENT =
+      new JournalEntry(Kind.INTENT, DependencyToken.EMPTY, List.of("key"));
+
+  @Test
+  void lateEntryOfTheVersionSuppliesItsToken() throws IOException {
+    JournalTail tail = openTail(List.of(INTENT), List.of(createWrite("required")));
+
+    assertThat(tail.awaitResults(List.of(VERSION))).isEmpty();
+    assertThat(tail.findWriteToken(VERSION)).isPresent();
+  }
+
+  @Test
+  void lateEntryOfAnotherVersionClosesTheIntent() throws IOException {
+    JournalTail tail = openTail(List.of(INTENT), List.of(createWrite("other")));
+
+    assertThat(tail.awaitResults(List.of(VERSION))).isEmpty();
+    assertThat(tail.findWriteToken(VERSION)).isEmpty();
+  }
+
+  @Test
+  void intentStaysOpenAfterEarlierWritesPutsAndTheResultsOfLaterIntents() throws IOException {
+    JournalTail tail =
+        openTail(
+            List.of(createWrite("earlier"), INTENT, createWrite("put")),
+            List.of(INTENT, createWrite("later"), createWrite("later")));
+
+    assertThat(tail.awaitResults(List.of(VERSION))).containsExactly(VERSION);
+    assertThat(tail.listIntentTokens(VERSION)).hasSize(1);
+  }
+
+  private static JournalEntry createWrite(String versionId) {
+    return new JournalEntry(Kind.WRITE, DependencyToken.EMPTY, List.of(versionId + " 0 key"));
+  }
+
+  private static JournalTail openTail(List<JournalEntry> firstBatch, List<JournalEntry> secondBatch)
+      throws IOException {
+    Iterator<List<JournalEntry>> batches = List.of(firstBatch, secondBatch).iterator();
+    return new JournalTail(
+        List.of(VERSION),
+        consumer -> {
+          if (batches.hasNext()) {
+            batches.next().forEach(consumer);
+          }
+        },
+        (_, versionId) -> !versionId.equals("put"));
+  }
+}
