@@ -22,9 +22,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -32,6 +34,9 @@ import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
+import software.amazon.awssdk.services.s3.model.ExpirationStatus;
+import software.amazon.awssdk.services.s3.model.LifecycleRule;
+import software.amazon.awssdk.services.s3.model.NoncurrentVersionExpiration;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A new versioned bucket with its topics. Its agents have only the documented privileges. */
@@ -58,6 +63,7 @@ final class TestBucket implements AutoCloseable {
   int listingIntervalS = 3600;
   int listingVersionsPerS = 5000;
   List<String> actions = AGENT_ACTIONS;
+  String deniedPrefix;
   List<Address> journalServers = KAFKA.listAddresses();
   Path journalPropertiesFile;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -103,6 +109,18 @@ final class TestBucket implements AutoCloseable {
         request -> request.bucket(name).versioningConfiguration(v -> v.status(status)));
   }
 
+  void setLifecycleRule(Consumer<NoncurrentVersionExpiration.Builder> expiration) {
+    LifecycleRule rule =
+        LifecycleRule.builder()
+            .id("trim")
+            .status(ExpirationStatus.ENABLED)
+            .filter(filter -> filter.prefix(""))
+            .noncurrentVersionExpiration(expiration)
+            .build();
+    plainClient.putBucketLifecycleConfiguration(
+        request -> request.bucket(name).lifecycleConfiguration(lifecycle -> lifecycle.rules(rule)));
+  }
+
   S3Config createConfig() throws IOException {
     return new S3Config(
         "objects",
@@ -121,10 +139,11 @@ final class TestBucket implements AutoCloseable {
   }
 
   private Path getCredentialsFile() throws IOException {
-    Path file = SharedServers.DIRECTORY.resolve(name + "-" + actions.hashCode());
+    Path file = SharedServers.DIRECTORY.resolve(name + "-" + Objects.hash(actions, deniedPrefix));
     return Files.exists(file)
         ? file
-        : S3Server.writeCredentialsFile(file, server.createRestrictedCredentials(name, actions));
+        : S3Server.writeCredentialsFile(
+            file, server.createRestrictedCredentials(name, actions, deniedPrefix));
   }
 
   /** Returns a source that shares no state with earlier ones, as in another process. */

@@ -158,6 +158,32 @@ class UnreadableObjectTest {
     assertThat(backup.getTexts()).containsOnlyKeys("key");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"journal", "listing", "seeding"})
+  void deniedObjectFlagsOneCutAndStopsNone(String origin) throws Exception {
+    bucket.deniedPrefix = "denied/";
+    bucket.putText(bucket.plainClient, origin.equals("listing") ? "other/key" : "other", "1");
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    ItemDependency item = bucket.putText(bucket.plainClient, "denied/key", "1");
+
+    switch (origin) {
+      case "journal" -> {
+        bucket.journalWrite(item, 1);
+        backup.cutJournal();
+      }
+      case "listing" -> backup.cutAllItems();
+      default -> backup.reseedBucket();
+    }
+
+    assertUnreadable(backup, "denied/key");
+    bucket.putText(bucket.plainClient, "later", "1");
+    backup.source = bucket.openSource();
+    assertThat(backup.source.inspectServer()).isEmpty();
+    backup.source.verifyMarker(backup.marker);
+    backup.cutAllItems();
+    assertThat(backup.getTexts()).hasSize(2).containsKey("later");
+  }
+
   /** An acknowledgement waives the dependencies that it has seen. */
   @Test
   void eachFurtherObjectChangesTheDependency() throws Exception {

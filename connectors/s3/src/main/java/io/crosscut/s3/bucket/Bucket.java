@@ -28,7 +28,9 @@ import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
+import software.amazon.awssdk.services.s3.model.ExpirationStatus;
 import software.amazon.awssdk.services.s3.model.GetBucketVersioningResponse;
+import software.amazon.awssdk.services.s3.model.LifecycleRule;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** One bucket, through whichever of its endpoints answers. Thread-safe. */
@@ -75,6 +77,7 @@ public final class Bucket implements Closeable {
     private final String errorCode;
     private final String serverMessage;
     private final transient Map<String, List<String>> headers;
+    private boolean isObjectDenied;
 
     RefusedException(String message, S3Exception cause) {
       super(message, cause);
@@ -86,13 +89,18 @@ public final class Bucket implements Closeable {
     }
 
     /**
-     * Returns whether no privilege and no retry makes the content readable: it has a
-     * customer-provided key, or is archived. Only the reply to a GET can show that.
+     * Returns whether the server withholds this object's content, and not that of others: it has a
+     * customer-provided key, is archived, or a policy denies it. Only a GET can show that.
      */
     public boolean isContentUnreadable() {
-      return errorCode.equals("InvalidObjectState")
+      return isObjectDenied
+          || errorCode.equals("InvalidObjectState")
           || (errorCode.equals("InvalidRequest")
               && serverMessage.contains("Server Side Encryption"));
+    }
+
+    private boolean isDenial() {
+      return errorCode.equals("AccessDenied");
     }
 
     private boolean isAbsence() {
@@ -134,6 +142,7 @@ public final class Bucket implements Closeable {
   /** By the SDK's client of the same endpoint. */
   private final IdentityHashMap<S3Client, ObjectClient> objectClients = new IdentityHashMap<>();
 
+  private final PrivilegeProbe privilegeProbe = new PrivilegeProbe(this);
   private volatile AwsCredentials credentials;
 
   public Bucket(S3Config config, Duration timeout) throws IOException {
@@ -191,10 +200,28 @@ public final class Bucket implements Closeable {
         });
   }
 
+  /** Returns the enabled rules. */
+  public List<LifecycleRule> readLifecycleRules() throws IOException {
+    try {
+      return callServer(
+              "read the lifecycle rules",
+              client ->
+                  client.getBucketLifecycleConfiguration(request -> request.bucket(getName())))
+          .rules()
+          .stream()
+          .filter(rule -> rule.status() == ExpirationStatus.ENABLED)
+          .toList();
+    } catch (RefusedException e) {
+      if (e.getErrorCode().equals("NoSuchLifecycleConfiguration")) {
+        return List.of();
+      }
+      throw e;
+    }
+  }
+
   /**
    * Describes a version, or the newest one if {@code versionId} is null. The result is empty if
-   * that is absent, has a customer-provided key, or is a delete marker that the reply does not
-   * identify.
+   * that is absent, is unreadable, or is a delete marker that the reply does not identify.
    */
   public Optional<Description> describeVersion(String key, @Nullable String versionId)
       throws IOException {
@@ -204,7 +231,7 @@ public final class Bucket implements Closeable {
       if (e.isAbsence()) {
         return e.describeDeleteMarker(key);
       }
-      if (isCausedByEncryption(e, key, versionId)) {
+      if (isCausedByObject(e, key, versionId)) {
         return Optional.empty();
       }
       throw e;
@@ -231,14 +258,13 @@ public final class Bucket implements Closeable {
    * unless it is a blob.
    */
   public Optional<Description> downloadNewest(String key, ValueCache values) throws IOException {
+    Request<Description> download =
+        client ->
+            consumeReply(
+                getObjectClient(client).getObject(key, null, null),
+                content -> cacheValue(key, content, values));
     try {
-      return Optional.of(
-          sendRead(
-              "read '" + key + "'",
-              client ->
-                  consumeReply(
-                      getObjectClient(client).getObject(key, null, null),
-                      content -> cacheValue(key, content, values))));
+      return Optional.of(classifyDenial(() -> sendRead("read '" + key + "'", download)));
     } catch (RefusedException e) {
       if (e.isAbsence()) {
         return e.describeDeleteMarker(key);
@@ -273,7 +299,7 @@ public final class Bucket implements Closeable {
       if (e.isAbsence()) {
         return e.getStatusCode() == 405 || e.isDeleteMarker();
       }
-      if (isCausedByEncryption(e, key, versionId)) {
+      if (isCausedByObject(e, key, versionId)) {
         return true;
       }
       throw e;
@@ -314,7 +340,11 @@ public final class Bucket implements Closeable {
                 });
     String action = "read " + version.describeVersion();
     try {
-      return length <= MAX_INLINE_BYTES ? sendRead(action, download) : callServer(action, download);
+      return classifyDenial(
+          () ->
+              length <= MAX_INLINE_BYTES
+                  ? sendRead(action, download)
+                  : callServer(action, download));
     } catch (RefusedException e) {
       throw e.getStatusCode() == 404 ? explainAbsence(version) : e;
     }
@@ -327,18 +357,45 @@ public final class Bucket implements Closeable {
   }
 
   /** The reply to a HEAD has no error code, so this repeats the request as a GET. */
-  private boolean isCausedByEncryption(
-      RefusedException refusal, String key, @Nullable String versionId) throws IOException {
+  private boolean isCausedByObject(RefusedException refusal, String key, @Nullable String versionId)
+      throws IOException {
+    if (refusal.getStatusCode() != 400 && refusal.getStatusCode() != 403) {
+      return false;
+    }
     try {
-      return refusal.getStatusCode() == 400
-          && sendRead(
-              "read '" + key + "'",
-              client -> {
-                getObjectClient(client).getObject(key, versionId, null).abort();
-                return false;
-              });
+      return classifyDenial(() -> requestContent(key, versionId));
     } catch (RefusedException e) {
       return e.isContentUnreadable();
+    }
+  }
+
+  /** Sends a GET, discards its content, and returns false. */
+  boolean requestContent(String key, @Nullable String versionId) throws IOException {
+    return sendRead(
+        "read '" + key + "'",
+        client -> {
+          getObjectClient(client).getObject(key, versionId, null).abort();
+          return false;
+        });
+  }
+
+  /**
+   * Runs a GET. Its denial is that of one object if it occurs between two successful reads of
+   * another. Otherwise the agent lacks a privilege, and must omit nothing.
+   */
+  private <T> T classifyDenial(Retries.Attempt<T> download) throws IOException {
+    try {
+      return download.runAttempt();
+    } catch (RefusedException e) {
+      if (!e.isDenial() || !privilegeProbe.canReadAnyObject()) {
+        throw e;
+      }
+    }
+    try {
+      return download.runAttempt();
+    } catch (RefusedException e) {
+      e.isObjectDenied = e.isDenial() && privilegeProbe.canReadAnyObject();
+      throw e;
     }
   }
 

@@ -38,7 +38,8 @@ public final class UnreadableObjects {
   /** Logs {@code version}, and returns a dependency whose id names no version. */
   static ItemDependency reportObject(BucketNames names, ObjectVersion version) {
     LOGGER.error(
-        "cannot back up {} in bucket '{}': it is archived, or has a customer-provided key",
+        "cannot back up {} in bucket '{}': it is archived, has a customer-provided key, or a policy"
+            + " denies it to the agent; reseed the source once it is readable",
         version.describeVersion(),
         names.bucket());
     // An acknowledgement waives equal dependencies, so each version needs its own.

@@ -113,7 +113,7 @@ public final class RecordCursor implements SourceCursor {
   private void requestReseed(ObjectVersion unreadable) throws SourceTrimmedException {
     fetcher.close();
     throw new SourceTrimmedException(
-        unreadable.describeVersion() + " is archived, or has a customer-provided key");
+        unreadable.describeVersion() + " is archived, has a customer-provided key, or is denied");
   }
 
   private void startFetches() throws IOException {

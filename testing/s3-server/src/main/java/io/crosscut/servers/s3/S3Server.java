@@ -228,12 +228,26 @@ public final class S3Server implements ServerGroup, Closeable {
 
   /** Returns temporary credentials that allow only {@code actions}, on {@code bucket}. */
   public AwsCredentials createRestrictedCredentials(String bucket, List<String> actions) {
+    return createRestrictedCredentials(bucket, actions, null);
+  }
+
+  /** Also denies the reading of keys that start with {@code deniedPrefix}, unless that is null. */
+  public AwsCredentials createRestrictedCredentials(
+      String bucket, List<String> actions, @Nullable String deniedPrefix) {
+    String denial =
+        deniedPrefix == null
+            ? ""
+            : """
+            , {"Effect": "Deny", "Action": ["s3:GetObject", "s3:GetObjectVersion"],
+              "Resource": ["arn:aws:s3:::%s/%s*"]}
+            """
+                .formatted(bucket, deniedPrefix);
     String policy =
         """
         {"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Action": ["%s"],
-          "Resource": ["arn:aws:s3:::%s", "arn:aws:s3:::%2$s/*"]}]}
+          "Resource": ["arn:aws:s3:::%s", "arn:aws:s3:::%2$s/*"]}%3$s]}
         """
-            .formatted(String.join("\", \"", actions), bucket);
+            .formatted(String.join("\", \"", actions), bucket, denial);
     try (StsClient client = configureBuilder(StsClient.builder()).build()) {
       Credentials credentials =
           client
