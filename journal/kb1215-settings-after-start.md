@@ -7,8 +7,9 @@
 **Cause.** The agent inspected the server only at its own start.
 
 **Fix.** It calls `ServerInspection.inspectConnectedServer` after each reconnection, and every 10 s because both settings can be reloaded. An error stops the cuts until it is corrected, and status and the log name it.
-Only PostgreSQL implements the method. Kafka's connector reads its topics' settings with each marker. S3's lifecycle rules and the settings of its journal topic are still inspected only at the start.
+Kafka's connector reads its topics' settings with each marker. S3's checks its lifecycle rules and both topics on another thread, and returns the last finished result, because Kafka's admin client can wait for any silent broker.
+So it reports a change within 20 s, for five requests every 10 s. It skips what it cannot read: a stale report of an outage would stop cuts that work again.
 
 **Rejected.** Repeating the whole inspection would contact every listed server, so a failover would wait for the timeout of the lost one.
 
-**Test.** `ServerFailureTest.refusesAServerWhoseSettingsBecomeUnsafe`, and `ProductionLoadTest` for the connector.
+**Test.** `ServerFailureTest.refusesAServerWhoseSettingsBecomeUnsafe`, and `ProductionLoadTest` for the connector. For S3, `S3InspectionTest.settingsThatChangeAfterTheStartAreNamedUntilTheyAreCorrected`.

@@ -21,12 +21,14 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import software.amazon.awssdk.services.s3.model.ExpirationStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.services.s3.model.LifecycleRule;
 import software.amazon.awssdk.services.s3.model.NoncurrentVersionExpiration;
 
 /** Checks the settings and privileges of a bucket and its two topics. It changes nothing. */
 final class S3Inspection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(S3Inspection.class);
   private static final Duration MIN_RETENTION = Duration.ofDays(1);
 
   private interface Check {
@@ -51,6 +53,28 @@ final class S3Inspection {
     inspection.checkTopic(
         connection.names().getMarkerTopic(), Set.of(AclOperation.READ, AclOperation.WRITE));
     return inspection.findings.stream().distinct().toList();
+  }
+
+  /**
+   * Checks the settings whose change no other call would notice. It skips those that it cannot
+   * read, because the calls of a cut report an outage or a missing topic without any delay.
+   */
+  static List<Finding> inspectSettings(SourceConnection connection) {
+    S3Inspection inspection = new S3Inspection(connection);
+    List<Check> checks =
+        List.of(
+            inspection::checkLifecycle,
+            () -> inspection.inspectTopic(connection.names().getJournalTopic(), Set.of()),
+            () -> inspection.inspectTopic(connection.names().getMarkerTopic(), Set.of()));
+    for (Check check : checks) {
+      try {
+        check.runCheck();
+      } catch (IOException | IllegalStateException e) {
+        // A client throws the latter once the connection is closed.
+        LOGGER.debug("cannot inspect the settings of bucket '{}'", connection.names().bucket(), e);
+      }
+    }
+    return List.copyOf(inspection.findings);
   }
 
   private void checkPrivilege(String action, Check check) throws IOException {
@@ -108,26 +132,7 @@ final class S3Inspection {
   }
 
   private void checkLifecycle() throws IOException {
-    List<LifecycleRule> rules;
-    try {
-      rules =
-          bucket.callServer(
-              "read the lifecycle rules",
-              client ->
-                  client
-                      .getBucketLifecycleConfiguration(request -> request.bucket(bucket.getName()))
-                      .rules());
-    } catch (RefusedException e) {
-      if (e.getErrorCode().equals("NoSuchLifecycleConfiguration")) {
-        return;
-      }
-      throw e;
-    }
-    for (LifecycleRule rule : rules) {
-      if (rule.status() == ExpirationStatus.ENABLED) {
-        checkRule(rule);
-      }
-    }
+    bucket.readLifecycleRules().forEach(this::checkRule);
   }
 
   private void checkRule(LifecycleRule rule) {
@@ -156,35 +161,8 @@ final class S3Inspection {
 
   private void checkTopic(String topic, Set<AclOperation> operations) throws IOException {
     String subject = "topic '" + topic + "'";
-    var kafka = connection.kafka();
     try {
-      TopicDescription description =
-          kafka
-              .awaitReply(
-                  "describe " + subject,
-                  kafka
-                      .getAdmin()
-                      .describeTopics(
-                          List.of(topic),
-                          new DescribeTopicsOptions().includeAuthorizedOperations(true))
-                      .allTopicNames())
-              .values()
-              .iterator()
-              .next();
-      Set<AclOperation> allowed = description.authorizedOperations();
-      if (allowed != null && !allowed.containsAll(operations)) {
-        addError(subject, "the agent may only " + allowed, "allow it to " + operations);
-      }
-      ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-      Config settings =
-          kafka
-              .awaitReply(
-                  "read the settings of " + subject,
-                  kafka.getAdmin().describeConfigs(List.of(resource)).all())
-              .values()
-              .iterator()
-              .next();
-      checkTopicSettings(subject, description.partitions().getFirst().replicas().size(), settings);
+      inspectTopic(topic, operations);
     } catch (IOException e) {
       switch (e.getCause()) {
         case UnknownTopicOrPartitionException _ ->
@@ -203,6 +181,38 @@ final class S3Inspection {
         case null, default -> throw e;
       }
     }
+  }
+
+  private void inspectTopic(String topic, Set<AclOperation> operations) throws IOException {
+    String subject = "topic '" + topic + "'";
+    var kafka = connection.kafka();
+    TopicDescription description =
+        kafka
+            .awaitReply(
+                "describe " + subject,
+                kafka
+                    .getAdmin()
+                    .describeTopics(
+                        List.of(topic),
+                        new DescribeTopicsOptions().includeAuthorizedOperations(true))
+                    .allTopicNames())
+            .values()
+            .iterator()
+            .next();
+    Set<AclOperation> allowed = description.authorizedOperations();
+    if (allowed != null && !allowed.containsAll(operations)) {
+      addError(subject, "the agent may only " + allowed, "allow it to " + operations);
+    }
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    Config settings =
+        kafka
+            .awaitReply(
+                "read the settings of " + subject,
+                kafka.getAdmin().describeConfigs(List.of(resource)).all())
+            .values()
+            .iterator()
+            .next();
+    checkTopicSettings(subject, description.partitions().getFirst().replicas().size(), settings);
   }
 
   private void checkTopicSettings(String subject, int replicaCount, Config settings) {

@@ -67,6 +67,8 @@ final class S3Source
   private @Nullable BlobStore blobs;
   private @Nullable MarkerBuilder builder;
   private @Nullable CandidateWarmUp warmUp;
+  private @Nullable Thread settingsInspection;
+  private volatile List<Finding> settingsFindings = List.of();
 
   private @Nullable SnapshotListing snapshotListing;
 
@@ -78,8 +80,16 @@ final class S3Source
     names = new BucketNames(config.bucket());
   }
 
+  /** A spare calls this at its start and at its takeover, and the files can change in between. */
   @Override
   public boolean isReady() throws IOException {
+    if (connection != null && !connection.hasCurrentFiles()) {
+      close();
+      connection = null;
+      warmUp = null;
+      blobs = null;
+      snapshotBuilder = null;
+    }
     var _ = getConnection();
     return true;
   }
@@ -306,8 +316,27 @@ final class S3Source
     return S3Inspection.inspectServer(getConnection());
   }
 
+  /**
+   * Returns the result of the last finished inspection, and starts the next. Waiting for it would
+   * delay the cuts by a timeout whenever any broker or endpoint is silent.
+   */
+  @Override
+  public List<Finding> inspectConnectedServer() throws IOException {
+    if (settingsInspection == null || !settingsInspection.isAlive()) {
+      SourceConnection source = getConnection();
+      settingsInspection =
+          Thread.ofVirtual()
+              .name("s3-inspection")
+              .start(() -> settingsFindings = S3Inspection.inspectSettings(source));
+    }
+    return settingsFindings;
+  }
+
   @Override
   public void close() {
+    if (settingsInspection != null) {
+      settingsInspection.interrupt();
+    }
     closeBuilder();
     if (warmUp != null) {
       warmUp.close();

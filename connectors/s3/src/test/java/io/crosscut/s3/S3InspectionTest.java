@@ -11,11 +11,15 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -108,6 +112,40 @@ class S3InspectionTest {
             text -> assertThat(text).contains("ERROR", "--create", "markers"));
   }
 
+  /** KB1215. */
+  @Test
+  void settingsThatChangeAfterTheStartAreNamedUntilTheyAreCorrected() throws Exception {
+    S3Source source = bucket.openSource();
+    assertThat(source.inspectServer()).isEmpty();
+    Callable<Integer> countFindings = () -> source.inspectConnectedServer().size();
+
+    bucket.setLifecycleRule(expiration -> expiration.newerNoncurrentVersions(1));
+    setJournalSetting("unclean.leader.election.enable", "true");
+    TestBucket.waitUntil(() -> countFindings.call() == 2);
+
+    bucket.setLifecycleRule(expiration -> expiration.noncurrentDays(1));
+    setJournalSetting("unclean.leader.election.enable", "false");
+    TestBucket.waitUntil(() -> countFindings.call() == 0);
+  }
+
+  /** KB2566. */
+  @Test
+  void spareReadsChangedFilesAtItsTakeover() throws Exception {
+    authenticateAsAgent("\"secret\";");
+    S3Source spare = bucket.openSource();
+    assertThat(spare.isReady()).isTrue();
+    var warmConnection = spare.getConnection();
+    assertThat(spare.isReady()).isTrue();
+    assertThat(spare.getConnection()).isSameAs(warmConnection);
+
+    authenticateAsAgent("\"wrong\";");
+
+    assertThat(spare.isReady()).isTrue();
+    assertThat(spare.inspectServer())
+        .extracting(Finding::subject)
+        .containsExactly("journal_properties_file");
+  }
+
   @Test
   void missingS3PrivilegesAreNamed() throws Exception {
     bucket.actions = List.of("s3:ListBucket", "s3:ListBucketVersions");
@@ -148,6 +186,16 @@ class S3InspectionTest {
   private List<String> listSubjects() throws IOException {
     try (S3Source source = new S3Source(bucket.createConfig())) {
       return source.inspectServer().stream().map(Finding::subject).toList();
+    }
+  }
+
+  private void setJournalSetting(String name, String value) throws Exception {
+    ConfigResource topic =
+        new ConfigResource(ConfigResource.Type.TOPIC, bucket.names.getJournalTopic());
+    AlterConfigOp change =
+        new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+    try (Admin admin = KAFKA.createAdmin()) {
+      admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all().get();
     }
   }
 

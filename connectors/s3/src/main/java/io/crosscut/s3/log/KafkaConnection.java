@@ -44,10 +44,7 @@ public final class KafkaConnection implements Closeable {
     timeout = config.getRequestTimeout();
     requestTimeout =
         Duration.ofMillis(Math.max(MIN_REQUEST_TIMEOUT_MS, timeout.toMillis() / REQUESTS_PER_CALL));
-    if (config.journalPropertiesFile() != null) {
-      sharedProperties.load(
-          new StringReader(Files.readString(config.journalPropertiesFile()).replace("\uFEFF", "")));
-    }
+    sharedProperties.putAll(readProperties(config));
     sharedProperties.put("bootstrap.servers", getBootstrapServers());
     sharedProperties.put("enable.metrics.push", "false");
     // The defaults grow to 1 s, which would be added to a broker's failover.
@@ -80,6 +77,16 @@ public final class KafkaConnection implements Closeable {
       close();
       throw describeInvalidSettings(e);
     }
+  }
+
+  /** Returns the content of {@code journal_properties_file}. */
+  public static Properties readProperties(S3Config config) throws IOException {
+    Properties properties = new Properties();
+    if (config.journalPropertiesFile() != null) {
+      properties.load(
+          new StringReader(Files.readString(config.journalPropertiesFile()).replace("\uFEFF", "")));
+    }
+    return properties;
   }
 
   /** Returns a reader of partition 0 of {@code topic}, which is closed with this connection. */
