@@ -15,7 +15,8 @@ The check of the cut's newest version ([s3-markers.md](s3-markers.md#lost-data))
 baseline. After the last object, `HistoryComparison` lists the bucket again, compares the baseline's digest, and asks for each of its recent versions that the listing lacks. A replaced old version may be absent.
 An interrupted seeding passes its baseline on.
 
-The digest cannot tell an expired version from a lost one. So it is compared only if the baseline is less than a day old, the lowest `NoncurrentDays`. If the marker topic has lost the baseline, only the
+The digest cannot tell an expired version from a lost one. So it is compared only if the baseline is less than a day old, or younger than the days of every lifecycle rule that deletes versions. The SDK does not parse MinIO's
+actions that delete all versions of a key, so a rule that expires current versions, or has no known action, counts as one day. A rule that was removed during the outage gives a false divergence. If the marker topic has lost the baseline, only the
 newest version is checked. Nor does the topic name the versions from the `max_upload_s` before the previous seeding, until a listing's digest covers them. An old disk lacks the newest version too.
 
 | Alternative | Why not |

@@ -9,10 +9,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.s3.log.MarkerLog;
+import io.crosscut.s3.log.MarkerNode;
+import io.crosscut.s3.log.MarkerNode.Link;
+import io.crosscut.s3.log.MarkerNode.Listing;
+import io.crosscut.s3.log.MarkerNode.Progress;
 import io.crosscut.s3client.JournalEntry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +71,37 @@ class ReseedTest {
     backup.readSnapshot(backup.source.openSnapshot());
     backup.cutAllItems();
     assertThat(backup.getTexts()).containsOnlyKeys("newest");
+  }
+
+  /** KB1402. The last cut is three days old, and had an object that the bucket lacks. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void oldCutIsComparedUnlessALifecycleRuleExplainsTheDifference(int noncurrentDays)
+      throws Exception {
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    MarkerLog markers = backup.source.getConnection().markers();
+    Link start = S3Position.fromMarker(backup.marker).node();
+    Progress last = markers.readNode(start).progress();
+    Listing listing = new Listing(last.maxSecond() - Duration.ofDays(3).toSeconds(), 12_345, 1);
+    Progress old =
+        new Progress(
+            last.generation(),
+            last.journalId(),
+            last.journalOffset(),
+            last.maxSecond(),
+            listing,
+            null,
+            false,
+            null);
+    Link end = markers.appendNode(new MarkerNode(start, old, List.of(), DependencyToken.EMPTY, 0));
+    backup.marker = S3Position.createPosition(bucket.names, end, old).toMarker(9);
+    bucket.setLifecycleRule(expiration -> expiration.noncurrentDays(noncurrentDays));
+
+    if (noncurrentDays == 3) {
+      backup.reseedBucket();
+    } else {
+      assertThatThrownBy(backup::reseedBucket).isInstanceOf(SourceDivergedException.class);
+    }
   }
 
   @Test

@@ -13,8 +13,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.LifecycleExpiration;
+import software.amazon.awssdk.services.s3.model.LifecycleRule;
+import software.amazon.awssdk.services.s3.model.NoncurrentVersionExpiration;
 
 /**
  * Compares the bucket with the last marker before a seeding, as that marker's next listing would
@@ -99,6 +103,33 @@ public final class HistoryComparison {
     }
   }
 
+  /**
+   * Returns whether a lifecycle rule can have deleted a version that was current {@code age} ago.
+   */
+  private boolean canHaveExpired(Duration age) throws IOException {
+    return age.compareTo(MIN_EXPIRY_AGE) >= 0
+        && connection.bucket().readLifecycleRules().stream()
+            .anyMatch(rule -> age.toDays() >= getExpiryDays(rule));
+  }
+
+  /** The SDK omits MinIO's own actions, which delete all versions of an expired or deleted key. */
+  private static long getExpiryDays(LifecycleRule rule) {
+    LifecycleExpiration current = rule.expiration();
+    NoncurrentVersionExpiration noncurrent = rule.noncurrentVersionExpiration();
+    if (current != null && (current.days() != null || current.date() != null)) {
+      return 0;
+    }
+    if (noncurrent != null) {
+      return Objects.requireNonNullElse(noncurrent.noncurrentDays(), 0);
+    }
+    boolean hasKnownAction =
+        current != null
+            || rule.abortIncompleteMultipartUpload() != null
+            || rule.hasTransitions()
+            || rule.hasNoncurrentVersionTransitions();
+    return hasKnownAction ? Long.MAX_VALUE : 0;
+  }
+
   /** Lists the bucket, one page in each step. */
   private final class ListingPass implements Step {
     private final Link baseline;
@@ -151,7 +182,8 @@ public final class HistoryComparison {
     private boolean isDigestComparable() throws IOException {
       return previous.digest() != 0
           && !hasUnversionedWrite
-          && connection.readServerSecond() - previous.listedSecond() < MIN_EXPIRY_AGE.toSeconds();
+          && !canHaveExpired(
+              Duration.ofSeconds(connection.readServerSecond() - previous.listedSecond()));
     }
 
     private void verifyUnseenVersions(List<ObjectVersion> versions) throws IOException {
