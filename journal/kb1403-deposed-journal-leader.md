@@ -14,3 +14,10 @@ A write with `acks=all` would also prove the leader, but the agent may only read
 **Cost.** One more round trip to Kafka in each proposal. While an in-sync follower is silent, cuts wait until it is fenced, as the applications' journal writes do. The module depends on the Kafka connector.
 
 **Test.** `DeposedLeaderTest`, on scripted brokers.
+
+## A leader that was the only in-sync replica
+
+Nobody confirms such a leader, and an eligible replica can replace it unnoticed. A replicated journal must have `min.insync.replicas` of 2 or more, so that leader accepts no entry anyway. `Journal` now refuses its end offset, and the cuts wait.
+They waited before from the next marker node on, which each listing writes, if the marker topic had lost the same replicas. `journalHasNoEndWhileItsLeaderIsTheOnlyInSyncReplica` failed before.
+
+With `min.insync.replicas` of 3 or more, two deposed brokers can still confirm each other if the agent reaches no third.

@@ -45,6 +45,12 @@ public final class Journal {
   public long readEndOffset() throws IOException {
     long startNanos = System.nanoTime();
     PartitionLeader.Answer end = reader.readEnd();
+    if (!end.isConfirmed()) {
+      // With min.insync.replicas of 2, that broker accepts no entry, but a successor would.
+      throw new IOException(
+          "topic '%s' has only one in-sync replica, broker %d; start its other brokers"
+              .formatted(topic, end.broker().id()));
+    }
     lastEndOffset = end.offset();
     journalId = end.topicId();
     endReadAtNanos = startNanos;

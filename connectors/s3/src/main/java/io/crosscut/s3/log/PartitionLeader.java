@@ -17,8 +17,13 @@ import org.apache.kafka.common.Node;
  * leader, whose offsets lack what its successor has acknowledged. For one thread.
  */
 final class PartitionLeader {
-  /** An offset, the broker that has reported it, and a number that identifies the topic. */
-  record Answer(long offset, Node broker, long topicId) {}
+  /**
+   * An offset, the broker that has reported it, and a number that identifies the topic.
+   *
+   * @param isConfirmed false if the partition has other replicas, and none of them is in sync. One
+   *     can then have been elected without the knowledge of any broker that was asked
+   */
+  record Answer(long offset, Node broker, long topicId, boolean isConfirmed) {}
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
 
@@ -50,10 +55,12 @@ final class PartitionLeader {
             client.readFromConfirmedLeaders(
                 List.of(partition.topic()), () -> client.readOffset(partition, kind));
         ClusterLayout layout = client.getLayout();
+        ClusterLayout.Leader leader = layout.getLeader(partition);
         return new Answer(
             offset,
             layout.getLeaderBroker(partition),
-            layout.getTopic(partition.topic()).id().getLeastSignificantBits());
+            layout.getTopic(partition.topic()).id().getLeastSignificantBits(),
+            leader.replicaCount() == 1 || leader.inSyncIds().size() > 1);
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {

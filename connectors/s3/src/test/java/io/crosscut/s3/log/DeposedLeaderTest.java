@@ -1,12 +1,14 @@
 package io.crosscut.s3.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.s3.S3Config;
 import io.crosscut.s3.log.ScriptedBroker.View;
 import io.crosscut.s3.log.TopicReader.TopicRecord;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,6 +31,26 @@ class DeposedLeaderTest {
         assertThat(reader.readBatch(offset, 20).records())
             .extracting(TopicRecord::offset)
             .startsWith(offset);
+      }
+    }
+  }
+
+  /** KB1403. An eligible replica can have replaced this leader, and the agent cannot reach it. */
+  @Test
+  void journalHasNoEndWhileItsLeaderIsTheOnlyInSyncReplica() throws Exception {
+    try (ScriptedBroker leader = new ScriptedBroker(0);
+        ScriptedBroker follower = new ScriptedBroker(1)) {
+      leader.view = new View(0, List.of(leader), 10);
+      leader.fencedReplicaIds = List.of(1);
+      try (KafkaConnection kafka = new KafkaConnection(createConfig(leader))) {
+        Journal journal = new Journal(kafka, ScriptedBroker.TOPIC);
+        assertThatThrownBy(journal::readEndOffset).hasMessageContaining("one in-sync replica");
+
+        leader.fencedReplicaIds = List.of();
+        leader.view = new View(0, List.of(leader, follower), 10);
+        follower.view = leader.view;
+
+        assertThat(journal.readEndOffset()).isEqualTo(10);
       }
     }
   }

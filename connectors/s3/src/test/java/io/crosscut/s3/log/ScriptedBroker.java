@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiMessageType;
@@ -48,6 +49,7 @@ final class ScriptedBroker implements Closeable {
   record View(int leaderEpoch, List<ScriptedBroker> inSync, long endOffset) {}
 
   volatile View view;
+  volatile List<Integer> fencedReplicaIds = List.of();
   private final int brokerId;
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
 
@@ -138,7 +140,7 @@ final class ScriptedBroker implements Closeable {
                     .setPartitions(List.of(partition))));
   }
 
-  private static MetadataResponseData describeView(View view) {
+  private MetadataResponseData describeView(View view) {
     MetadataResponseData metadata = new MetadataResponseData().setClusterId("cluster");
     for (ScriptedBroker broker : view.inSync()) {
       metadata
@@ -154,7 +156,7 @@ final class ScriptedBroker implements Closeable {
         new MetadataResponsePartition()
             .setLeaderId(brokerIds.getFirst())
             .setLeaderEpoch(view.leaderEpoch())
-            .setReplicaNodes(brokerIds)
+            .setReplicaNodes(Stream.concat(brokerIds.stream(), fencedReplicaIds.stream()).toList())
             .setIsrNodes(brokerIds);
     metadata
         .topics()
