@@ -15,5 +15,22 @@ The agent logs an error with the hiding key. Not advancing the bucket's second a
 
 **Cost.** Up to about 25 MB by calculation, and one hash for each level of a listed key.
 
-**What remains.** The source still diverges beyond those bounds, if the hiding object appears between two agents' listings, or if it is removed and old keys appear again. A loss below a hiding object is not noticed once
+## A hiding key excused a real loss (KB2564)
+
+**Found by** [reading](review-read-paths-s3-recovery.md) that fix. A directory whose old versions were all lost has the same listing as a hidden one, also on AWS, so it was subtracted too. Each listing now keeps the name of one version in each directory,
+within 24 MB, and the directory counts as hidden only if a HEAD finds that version. `lossOfAllOldVersionsBelowAnObjectIsADivergence` failed before.
+
+## Tracked requests on a hidden key
+
+Three paths listed the key, and found nothing. `trackedRequestsOnHiddenKeysNeedNoListing` has them, and `test_s3_replies.py` the last.
+
+| Path | Effect | Fix |
+|---|---|---|
+| The agent needs a version that is not the newest | A flagged cut | It takes the newest, which a HEAD finds |
+| A draft's last write is a deletion | A flagged cut, and the key stayed in all later cuts | It keeps the result of the HEAD |
+| A wrapper looks up the version behind a reply such as 304 or 412 | The dependency was dropped without a count | A HEAD follows an empty listing of a key with a slash |
+
+## What remains
+
+The source still diverges beyond those bounds, if the hiding object appears between two agents' listings, or if it is removed and old keys appear again. A loss below a hiding object is not noticed once
 the version is old. A seeding and the listing cannot learn the name of a hidden key, which is [KB363](kb363-s3-cut-lacks-object.md).

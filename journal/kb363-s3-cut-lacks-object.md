@@ -10,3 +10,6 @@ The second check has the resolution of `LastModified`: it misses an old disk tha
 
 MinIO's source confirms the last case (`WalkDir` in `cmd/metacache-walk.go`, January 2025). A walk does not descend into a directory that is an object, and one that starts in such a directory ends at once,
 whatever its prefix or marker. If the backup already has `a/b` when `a` appears, the source diverged, until [KB1001](kb1001-hidden-keys.md) was fixed.
+
+So the last case has no fix through the S3 API. The source of February 2026 was read for a way around: `listPath` takes the walk's directory from the prefix alone, `ForwardTo` only skips entries, and the one exception needs a placeholder `a/`, which the agent may not write.
+A bucket with `a`, and one with `a` and `a/b`, answer alike to every listing of the agent that does not contain the name `b`. Nor can a flag help, because any object can hide others. MinIO's notifications would name new keys, but only while the agent is connected, and none for a seeding.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.s3.bucket.Bucket;
@@ -12,11 +13,14 @@ import io.crosscut.s3.bucket.VersionListing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The snapshot and the detection of lost data rely on these properties of the server's listing. */
 class VersionListingTest {
@@ -95,6 +99,57 @@ class VersionListingTest {
       backup.cutAllItems();
 
       assertThat(backup.getTexts()).as("keys of the cut").containsOnlyKeys("a", "a/b");
+    }
+  }
+
+  /** KB1001. The agent would list one key for its versions' order, and one for its deletion. */
+  @Test
+  void trackedRequestsOnHiddenKeysNeedNoListing() throws Exception {
+    try (TestBucket bucket = new TestBucket()) {
+      bucket.putText(bucket.plainClient, "a/deleted", "1");
+      TestBackup backup = TestBackup.seedBucket(bucket);
+      bucket.putText(bucket.plainClient, "a", "1");
+      ItemDependency deletion = bucket.deleteKey(bucket.plainClient, "a/deleted");
+      ItemDependency overwritten = bucket.putText(bucket.plainClient, "a/b", "1");
+      bucket.putText(bucket.plainClient, "a/b", "2");
+
+      bucket.journalWrite(deletion, 1);
+      backup.cutJournal();
+      assertThat(backup.missing).isEmpty();
+      backup.cutDependencies(List.of(overwritten));
+      assertThat(backup.missing).isEmpty();
+
+      backup.cutAllItems();
+      assertThat(backup.getTexts()).isEqualTo(Map.of("a", "1", "a/b", "2"));
+
+      // The reply names no version, so the wrapper would list the key too.
+      bucket.putText(bucket.plainClient, "a/b", "3");
+      S3Client client = bucket.openTrackedClient(bucket.openTracker());
+      DependencyContext reader = new DependencyContext();
+      try (DependencyContext.Scope _ = reader.makeCurrent()) {
+        assertThatThrownBy(
+                () -> client.headObject(r -> r.bucket(bucket.name).key("a/b").ifMatch("other")))
+            .isInstanceOf(S3Exception.class);
+      }
+      backup.cutDependencies(reader.getToken().dependencies());
+      assertThat(backup.getTexts()).containsEntry("a/b", "3");
+    }
+  }
+
+  /** KB2564. */
+  @Test
+  void lossOfAllOldVersionsBelowAnObjectIsADivergence() throws Exception {
+    try (TestBucket bucket = new TestBucket()) {
+      bucket.maxUploadS = 1;
+      ItemDependency lost = bucket.putText(bucket.plainClient, "a/b", "1");
+      bucket.putText(bucket.plainClient, "newest", "1");
+      TestBucket.waitForSeconds(1);
+      TestBackup backup = TestBackup.seedBucket(bucket);
+
+      bucket.deleteVersion(lost);
+      bucket.putText(bucket.plainClient, "a", "2");
+
+      assertThatThrownBy(backup::cutAllItems).isInstanceOf(SourceDivergedException.class);
     }
   }
 

@@ -221,7 +221,7 @@ final class BucketLister implements AutoCloseable {
         }
         unseenVersions.recordListed(version);
         previousState.addVersion(version);
-        hiddenVersions.recordListed(version.key(), state.addVersion(version));
+        hiddenVersions.recordListed(version, state.addVersion(version));
         // A delete marker that hides nothing can expire at once, and so proves no loss.
         if (!version.isDeleteMarker()) {
           newestVersion = ObjectVersion.selectNewer(newestVersion, version);

@@ -1,13 +1,19 @@
 package io.crosscut.s3.cut;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crosscut.s3.bucket.Bucket;
 import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3.bucket.VersionListing;
+import io.crosscut.s3client.VersionReference;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +26,7 @@ final class HiddenVersions {
   private static final Logger LOGGER = LoggerFactory.getLogger(HiddenVersions.class);
   private static final int MAX_DIRECTORY_COUNT = 250_000;
   private static final int MAX_CANDIDATE_COUNT = 1000;
+  private static final int MAX_SAMPLE_BYTES = 24 << 20;
 
   private final Bucket bucket;
   private final VersionIndex index;
@@ -33,6 +40,11 @@ final class HiddenVersions {
 
   private Long2LongOpenHashMap previousDigests = new Long2LongOpenHashMap();
 
+  /** The item id of one version in each directory's digest, by the hash of its name. */
+  private final Long2ObjectMap<byte[]> samples = new Long2ObjectOpenHashMap<>();
+
+  private long sampleBytes;
+
   HiddenVersions(Bucket bucket, VersionIndex index) {
     this.bucket = bucket;
     this.index = index;
@@ -43,8 +55,9 @@ final class HiddenVersions {
     candidateDigests.clear();
   }
 
-  /** {@code digestPart} is what {@code key}'s version has added to this listing's digest. */
-  void recordListed(String key, long digestPart) {
+  /** {@code digestPart} is what {@code version} has added to this listing's digest. */
+  void recordListed(ObjectVersion version, long digestPart) {
+    String key = version.key();
     if (!previousDigests.isEmpty() && candidateDigests.size() < MAX_CANDIDATE_COUNT) {
       long digest = previousDigests.get(hashName(key));
       if (digest != 0) {
@@ -53,8 +66,11 @@ final class HiddenVersions {
     }
     for (int end = key.indexOf('/'); digestPart != 0 && end >= 0; end = key.indexOf('/', end + 1)) {
       long hash = hashName(key.substring(0, end));
-      if (digests.size() < MAX_DIRECTORY_COUNT || digests.containsKey(hash)) {
+      if (digests.containsKey(hash)) {
         digests.addTo(hash, digestPart);
+      } else if (digests.size() < MAX_DIRECTORY_COUNT) {
+        digests.put(hash, digestPart);
+        replaceSample(hash, version);
       }
     }
   }
@@ -62,13 +78,16 @@ final class HiddenVersions {
   /** Follows a listing whose digest the next one is compared with. */
   void finishListing() {
     previousDigests = digests;
+    samples.keySet().retainAll(digests.keySet());
+    sampleBytes = samples.values().stream().mapToLong(sample -> sample.length).sum();
   }
 
   /** Returns the part of the previous listing's digest that new objects hide. */
   long computeHiddenDigest() throws IOException {
     long sum = 0;
     for (Map.Entry<String, Long> candidate : candidateDigests.entrySet()) {
-      if (VersionListing.findFirstVersion(bucket, candidate.getKey() + "/").isEmpty()) {
+      if (VersionListing.findFirstVersion(bucket, candidate.getKey() + "/").isEmpty()
+          && hasSample(candidate.getKey())) {
         logHidingKey(candidate.getKey());
         sum += candidate.getValue();
       }
@@ -94,6 +113,25 @@ final class HiddenVersions {
       }
     }
     return unseenVersions.countLost();
+  }
+
+  private void replaceSample(long directoryHash, ObjectVersion version) {
+    byte[] previous = samples.remove(directoryHash);
+    sampleBytes -= previous == null ? 0 : previous.length;
+    byte[] sample = version.toReference().formatItemId().getBytes(UTF_8);
+    if (sampleBytes + sample.length <= MAX_SAMPLE_BYTES) {
+      samples.put(directoryHash, sample);
+      sampleBytes += sample.length;
+    }
+  }
+
+  /** A directory whose versions are lost has the same listing as a hidden one. */
+  private boolean hasSample(String directory) throws IOException {
+    VersionReference sample =
+        Optional.ofNullable(samples.get(hashName(directory)))
+            .flatMap(bytes -> VersionReference.parseItemId(new String(bytes, UTF_8)))
+            .orElse(null);
+    return sample != null && bucket.hasVersion(sample.key(), sample.versionId());
   }
 
   private void logHidingKey(String key) {

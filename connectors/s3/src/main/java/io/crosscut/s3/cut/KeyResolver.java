@@ -103,12 +103,10 @@ final class KeyResolver {
       }
     }
     if (versions.isEmpty()) {
-      return resolveByListing(bucket, index, request);
+      Resolution listed = resolveByListing(bucket, index, request);
+      return listed.missingIds().isEmpty() ? listed : resolver.resolveHiddenKey(listed);
     }
-    versions.forEach(resolver::visitVersion);
-    resolver.resolution.unlistedMarkers().addAll(resolver.resolution.redundantMarkers());
-    resolver.resolution.redundantMarkers().clear();
-    return resolver.readTokens();
+    return resolver.resolveWithoutListing(versions);
   }
 
   static Resolution resolveByListing(Bucket bucket, VersionIndex index, Request request)
@@ -117,6 +115,51 @@ final class KeyResolver {
     resolver.listVersions();
     resolver.replaceUnreadableObjects();
     return resolver.readTokens();
+  }
+
+  /** {@code versions} starts with the key's newest. */
+  private Resolution resolveWithoutListing(List<ObjectVersion> versions) throws IOException {
+    versions.forEach(this::visitVersion);
+    resolution.unlistedMarkers().addAll(resolution.redundantMarkers());
+    resolution.redundantMarkers().clear();
+    return readTokens();
+  }
+
+  /**
+   * Returns {@code listed} unless the key is hidden. No request shows the order of such a key's
+   * older versions, so the cut takes the newest.
+   */
+  private Resolution resolveHiddenKey(Resolution listed) throws IOException {
+    List<ObjectVersion> versions = new ArrayList<>();
+    try {
+      // A shared cache could be older than the object that hides this key.
+      Description newest =
+          new HiddenKeys(bucket).findHidingKey(request.key()) == null
+              ? null
+              : bucket.describeVersion(request.key(), null).orElse(null);
+      // An old version counts as listed, which a hidden one may never have been.
+      if (newest == null || !isNew(newest.version())) {
+        return listed;
+      }
+      versions.add(newest.version());
+      for (String versionId : request.versionIds()) {
+        if (!versionId.equals(newest.version().versionId())) {
+          bucket
+              .describeVersion(request.key(), versionId)
+              .map(Description::version)
+              .filter(version -> version.versionId().equals(versionId))
+              .ifPresent(versions::add);
+        }
+      }
+    } catch (RefusedException e) {
+      // A false token can name an invalid key or version id.
+      if (e.getStatusCode() != 400) {
+        throw e;
+      }
+      return listed;
+    }
+    resolution.missingIds().add(versions.getFirst().versionId());
+    return resolveWithoutListing(versions);
   }
 
   /**
@@ -266,15 +309,17 @@ final class KeyResolver {
     }
     boolean isState = !isStateDecided && (isRequired || index.mayInclude(version.modifiedSecond()));
     isStateDecided |= isState;
-    // An upload that has taken longer than max_upload_s appears after its time was listed.
-    boolean isNew =
-        !index.isListed(version.modifiedSecond())
-            || request.journaledIds().contains(version.versionId());
-    if ((isState || isRequired) && isNew) {
+    if ((isState || isRequired) && isNew(version)) {
       resolution.entries().add(new Entry(version, !isState));
       if (version.isDeleteMarker()) {
         resolution.redundantMarkers().add(version);
       }
     }
+  }
+
+  private boolean isNew(ObjectVersion version) {
+    // An upload that has taken longer than max_upload_s appears after its time was listed.
+    return !index.isListed(version.modifiedSecond())
+        || request.journaledIds().contains(version.versionId());
   }
 }
