@@ -1,10 +1,12 @@
 package io.crosscut.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.knownbugs.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +77,20 @@ class ExpiredDeleteMarkerTest {
     lost.forEach(bucket::deleteVersion);
 
     assertThatThrownBy(backup::proposeMarker).isInstanceOf(SourceDivergedException.class);
+  }
+
+  /** The bucket is as it would be after a loss of that version. */
+  @Test
+  @KnownBug(ids = "KB1010", failure = "the cut after the deletion")
+  void deletionOfAReplacedVersionByItsIdIsNoLoss() throws Exception {
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    ItemDependency replaced = putText("key", "1");
+    backup.cutDependencies(List.of(replaced));
+    putText("key", "2");
+
+    bucket.deleteVersion(replaced);
+
+    assertThatCode(backup::cutAllItems).as("the cut after the deletion").doesNotThrowAnyException();
   }
 
   private ItemDependency putText(String key, String text) {
