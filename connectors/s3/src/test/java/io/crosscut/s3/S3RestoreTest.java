@@ -10,17 +10,20 @@ import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.MutationVisitor;
 import io.crosscut.connector.source.SourceTopology;
 import io.crosscut.platform.UsageException;
+import io.crosscut.s3.bucket.Bucket;
 import io.crosscut.s3.restore.BucketLoader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +93,22 @@ class S3RestoreTest {
       assertThat(header.contentLanguage()).isEqualTo("en");
       assertThat(header.cacheControl()).isEqualTo("max-age=60");
       assertThat(header.expiresString()).isEqualTo("Fri, 01 Jan 2100 00:00:00 GMT");
+    }
+  }
+
+  /** KB2702. The SDK's own HTTP client cannot read such an object. */
+  @Test
+  void objectWithManyMetadataKeysIsRestored() throws Exception {
+    Map<String, String> metadata =
+        IntStream.range(0, 120).boxed().collect(Collectors.toMap(index -> "k" + index, _ -> "v"));
+    production.plainClient.putObject(
+        r -> r.bucket(production.name).key("key").metadata(metadata), RequestBody.fromString("1"));
+
+    assertThat(loadBucket(TestBackup.seedBucket(production))).isEmpty();
+
+    try (Bucket restored = new Bucket(destination.createConfig(), Duration.ofMinutes(1))) {
+      assertThat(restored.describeVersion("key", null).orElseThrow().metadata())
+          .isEqualTo(metadata);
     }
   }
 

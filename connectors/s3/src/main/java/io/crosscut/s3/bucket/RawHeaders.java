@@ -13,6 +13,7 @@ import org.apache.hc.client5.http.classic.methods.HttpUriRequestBase;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.DefaultHttpResponseParserFactory;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
@@ -21,6 +22,7 @@ import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.config.CharCodingConfig;
+import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.io.entity.InputStreamEntity;
 import org.apache.hc.core5.io.CloseMode;
@@ -48,6 +50,10 @@ public final class RawHeaders implements SdkHttpClient {
   /** The entity sets the length, and the signature omits the expectation. */
   private static final Set<String> SKIPPED_HEADERS = Set.of("content-length", "expect");
 
+  /** Each metadata key is a header, and 2 KB hold about 1,000. The defaults are 100 and 8 KiB. */
+  private static final Http1Config REPLY_LIMITS =
+      Http1Config.custom().setMaxHeaderCount(4096).setMaxLineLength(32 << 10).build();
+
   private final SdkHttpClient sdkClient;
   private final SSLContext tls;
   private final Duration timeout;
@@ -73,6 +79,8 @@ public final class RawHeaders implements SdkHttpClient {
         PoolingHttpClientConnectionManagerBuilder.create()
             .setConnectionFactory(
                 ManagedHttpClientConnectionFactory.builder()
+                    .http1Config(REPLY_LIMITS)
+                    .responseParserFactory(new DefaultHttpResponseParserFactory(REPLY_LIMITS))
                     .charCodingConfig(CharCodingConfig.custom().setCharset(ISO_8859_1).build())
                     .build())
             .setTlsSocketStrategy(
