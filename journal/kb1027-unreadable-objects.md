@@ -32,3 +32,6 @@ One such object still stopped the cuts of all sources. It is now unreadable in t
 If the probe finds nothing, the cuts wait as before (`absentPrivilegeOmitsNoObject`). `deniedObjectFlagsOneCutAndStopsNone` failed before, for a journal entry, a listing and a seeding. It ran on MinIO only, and not on processes.
 
 **Cost.** Up to about 20 more requests for each denied object. A mistaken policy on a prefix now gives flagged cuts, and needs a reseed after the grant, where it gave a stall. If it denies an object of a closed marker, that reseed starts at once.
+
+That test failed once in 30 runs, with two dead connections in a row. MinIO closes a connection after a denied GET without `Connection: close`. In a loop of such requests, 993 of 1,989 failed on a pooled connection, and none of 1,973
+once `ObjectClient` discarded it. No test forces that race.

@@ -141,7 +141,9 @@ final class ObjectClient {
               ? InputStream.nullInputStream()
               : response.getEntity().getContent();
       if (!head.isSuccessful()) {
-        throw readError(head, content, request);
+        long contentBytes =
+            response.getEntity() == null ? 0 : response.getEntity().getContentLength();
+        throw readError(head, content, contentBytes, request);
       }
       boolean isWhole = signed.method() == SdkHttpMethod.GET && head.statusCode() == 200;
       return new ResponseInputStream<>(
@@ -156,9 +158,16 @@ final class ObjectClient {
   }
 
   private static S3Exception readError(
-      SdkHttpResponse head, InputStream content, HttpUriRequestBase request) throws IOException {
-    byte[] bytes = content.readNBytes(MAX_ERROR_BYTES);
-    if (bytes.length == MAX_ERROR_BYTES) {
+      SdkHttpResponse head, InputStream content, long contentBytes, HttpUriRequestBase request)
+      throws IOException {
+    // MinIO closes the connection after a denied GET, without announcing that. Reading the end of
+    // the content would return the connection to the pool.
+    int maxBytes =
+        head.statusCode() == 403 && contentBytes > 0
+            ? (int) Math.min(contentBytes, MAX_ERROR_BYTES)
+            : MAX_ERROR_BYTES;
+    byte[] bytes = content.readNBytes(maxBytes);
+    if (bytes.length == maxBytes) {
       request.abort();
     } else {
       content.close();
