@@ -7,6 +7,8 @@
 **Cause.** `SourceAdapter` converted only `IOException` and `UncheckedIOException` into a failure of the source.
 
 **Fix.** It converts every `RuntimeException`, so the agent reports it and retries. A `UsageException` and a violated invariant still end the process; the latter has its own type for that.
-`comparePositions` and `getMarker`, which do no I/O, are not covered.
+A failure of a snapshot's `getMarker` or of `recordStoredUpload` is retried too, and one of `releaseWriterState` is logged.
+`comparePositions` is not covered. Only the election of a source that places its own markers calls it, with two tails that this source has returned; the stand-ins cannot throw there.
 
-**Test.** `ServerFailureTest.reportsAnUncheckedExceptionOfTheConnectorAndRetries` and `violatedInvariantAndUsageErrorStayFatal`.
+**Test.** `ServerFailureTest.reportsAnUncheckedExceptionOfTheConnectorAndRetries` `reportsAnUncheckedExceptionOfASnapshotsMarkerAndRetries` and `violatedInvariantAndUsageErrorStayFatal`;
+`SourceWarmUpTest.spareSurvivesAnUncheckedExceptionWhileItReleasesTheWritersState`. `recordStoredUpload` has no test.

@@ -25,6 +25,7 @@ final class FakeServer implements Source, CutClosure, ServerInspection {
   private final FakeSource source;
   List<Finding> findings = List.of();
   Action snapshotAction = () -> {};
+  Runnable releaseAction = () -> {};
   int snapshotCount;
   int tailReadCount;
   int releaseCount;
@@ -52,6 +53,7 @@ final class FakeServer implements Source, CutClosure, ServerInspection {
   @Override
   public void releaseWriterState() {
     releaseCount++;
+    releaseAction.run();
   }
 
   @Override

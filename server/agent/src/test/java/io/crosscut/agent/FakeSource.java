@@ -29,6 +29,8 @@ public final class FakeSource
   /** The calls that change the service, in order. */
   public final List<String> calls = new ArrayList<>();
 
+  Runnable snapshotMarkerAction = () -> {};
+
   /** The {@code previous} argument of each {@link #placeMarkers} that placed a marker. */
   public final List<@Nullable Marker> previousMarkers = new ArrayList<>();
 
@@ -95,6 +97,7 @@ public final class FakeSource
     return new SourceSnapshot() {
       @Override
       public Marker getMarker(long epoch) {
+        snapshotMarkerAction.run();
         return createMarker(epoch);
       }
 

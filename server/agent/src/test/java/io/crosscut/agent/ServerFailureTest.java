@@ -129,6 +129,22 @@ final class ServerFailureTest {
   }
 
   @Test
+  void reportsAnUncheckedExceptionOfASnapshotsMarkerAndRetries() {
+    cluster.source.snapshotMarkerAction =
+        () -> {
+          throw new IllegalArgumentException("the position is too large");
+        };
+    startAgent();
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(cluster.getReport().detail()).contains("the position is too large");
+
+    cluster.source.snapshotMarkerAction = () -> {};
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.changes).singleElement().isInstanceOf(StartGeneration.class);
+  }
+
+  @Test
   void violatedInvariantAndUsageErrorStayFatal() {
     SourceAdapter adapter = new SourceAdapter(server);
 

@@ -39,6 +39,19 @@ final class SourceWarmUpTest {
   }
 
   @Test
+  void spareSurvivesAnUncheckedExceptionWhileItReleasesTheWritersState() {
+    spareServer.releaseAction =
+        () -> {
+          throw new IllegalStateException("the consumer is closed");
+        };
+    startAgentAndSpare();
+
+    cluster.runFor(Duration.ofSeconds(70));
+
+    assertThat(spareServer.releaseCount).isEqualTo(5);
+  }
+
+  @Test
   void takeoverEndsTheWarmUp() {
     spareServer.isReachable = false;
     Agent spare = startAgentAndSpare();

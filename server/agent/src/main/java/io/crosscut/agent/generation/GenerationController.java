@@ -21,6 +21,7 @@ import io.crosscut.agent.shipping.FrameSender;
 import io.crosscut.agent.shipping.ReplicaGroup;
 import io.crosscut.agent.shipping.ReplicaGroups;
 import io.crosscut.agent.source.SealController;
+import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.agent.source.SourceContext;
 import io.crosscut.agent.source.StreamAdmission;
 import io.crosscut.connector.source.Marker;
@@ -309,7 +310,7 @@ public final class GenerationController {
           "generation %s would start with a snapshot that contains epoch %s",
           firstEpoch,
           seed.highestEpoch());
-      Marker marker = seed.snapshot().getMarker(firstEpoch - 1);
+      Marker marker = SourceAdapter.readSnapshotMarker(seed.snapshot(), firstEpoch - 1);
       seed.snapshot().persistSnapshot(seed.id(), seed.streamCount());
       // This task is repeated if retainFrom fails.
       if (journal.getGeneration() != firstEpoch) {

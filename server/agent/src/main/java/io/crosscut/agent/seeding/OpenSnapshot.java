@@ -47,7 +47,7 @@ public record OpenSnapshot(
     try {
       // Opening a snapshot accepts any loss that has occurred since the first check.
       verifyNoBreak(context, markers);
-      Marker marker = snapshot.getMarker(0);
+      Marker marker = SourceAdapter.readSnapshotMarker(snapshot, 0);
 
       long highestEpoch =
           Math.max(context.source().getHighestEpoch(), context.journal().getLastEpoch() + 1);
@@ -83,7 +83,7 @@ public record OpenSnapshot(
               0,
               generation.cause(),
               generation.firstEpoch() - 1,
-              snapshot.getMarker(0).positions().size(),
+              SourceAdapter.readSnapshotMarker(snapshot, 0).positions().size(),
               snapshot.getEstimatedBytes()));
     } catch (IOException e) {
       snapshot.close();

@@ -1,7 +1,5 @@
 package io.crosscut.agent.shipping;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crosscut.agent.source.SourceAdapter;
 import io.crosscut.connector.source.BlobReference;
 import io.crosscut.connector.source.BlobSpool;
@@ -108,15 +106,13 @@ final class BlobReader {
    *     do not have is read again
    */
   UploadChunks readUploadedChunks(Map<UUID, Boolean> isStoredByUpload) throws IOException {
-    StagedUploads staging = source.getStagedUploads();
-    isStoredByUpload.forEach(
-        (blobId, isStored) -> {
-          if (isStored) {
-            requireNonNull(staging).recordStoredUpload(blobId);
-          } else {
-            nextChunkIndexes.remove(blobId);
-          }
-        });
+    for (Map.Entry<UUID, Boolean> upload : isStoredByUpload.entrySet()) {
+      if (upload.getValue()) {
+        source.recordStoredUpload(upload.getKey());
+      } else {
+        nextChunkIndexes.remove(upload.getKey());
+      }
+    }
     List<Frame> frames = new ArrayList<>();
     List<BlobExtent> uploads = new ArrayList<>();
     Map<UUID, Integer> updatedIndexes = new HashMap<>();
@@ -136,7 +132,8 @@ final class BlobReader {
       updatedIndexes.put(upload.blobId(), index);
     }
     nextChunkIndexes = updatedIndexes;
-    return new UploadChunks(frames, staging != null && frames.isEmpty() ? uploads : List.of());
+    return new UploadChunks(
+        frames, source.stagesUploads() && frames.isEmpty() ? uploads : List.of());
   }
 
   private List<Frame> readVerifiedChunks(BlobReference blob, List<Integer> indexes)

@@ -13,12 +13,16 @@ import io.crosscut.externalclient.ExternalDependency;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The agent's calls of a connector's {@link CutClosure}, with the failures of {@link
  * SourceAdapter}.
  */
 public final class ClosureAdapter implements CutClosure, EndObserver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClosureAdapter.class);
+
   private final CutClosure closure;
   private volatile long proposedEpoch;
 
@@ -56,9 +60,15 @@ public final class ClosureAdapter implements CutClosure, EndObserver {
         () -> ((EndObserver) closure).includeObservedEnds(proposed, observedEnds));
   }
 
+  /** No later call depends on the result, so a failure is not retried. */
   @Override
   public void releaseWriterState() {
-    closure.releaseWriterState();
+    try {
+      closure.releaseWriterState();
+    } catch (RuntimeException e) {
+      SourceAdapter.rethrowIfFatal(e);
+      LOGGER.warn("cannot release the writer's state of the source: {}", e.toString());
+    }
   }
 
   @Override

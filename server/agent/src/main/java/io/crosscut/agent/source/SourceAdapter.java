@@ -287,6 +287,11 @@ public final class SourceAdapter {
     }
   }
 
+  /** See {@link SourceSnapshot#getMarker}. */
+  public static Marker readSnapshotMarker(SourceSnapshot snapshot, long epoch) throws IOException {
+    return callSource("read the position of a snapshot", () -> snapshot.getMarker(epoch));
+  }
+
   public long getHighestEpoch() throws IOException {
     return source instanceof EpochStamping capability
         ? callSource("read the highest epoch", capability::getHighestEpoch)
@@ -350,8 +355,14 @@ public final class SourceAdapter {
         : List.of();
   }
 
-  public @Nullable StagedUploads getStagedUploads() {
-    return source instanceof StagedUploads capability ? capability : null;
+  public boolean stagesUploads() {
+    return source instanceof StagedUploads;
+  }
+
+  public void recordStoredUpload(UUID blobId) throws IOException {
+    if (source instanceof StagedUploads capability) {
+      runAction("record a stored upload", () -> capability.recordStoredUpload(blobId));
+    }
   }
 
   public List<UploadListing.Upload> listUploads() throws IOException {
