@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.coordinator.ClosedCuts.ClosedCut;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.BinaryCodec;
 import io.crosscut.protocol.marker.ClosedMarker;
 import io.crosscut.protocol.marker.ClosureFindings;
@@ -14,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,5 +48,23 @@ class ClosedCutsTest {
     assertThat(referenceBytes + (long) objects.size() * POSITION_BYTES)
         .isLessThanOrEqualTo(ClosedCuts.MAX_BYTES);
     assertThat(markers.size()).isGreaterThan(minMarkerCount);
+  }
+
+  /** An agent with an empty directory can continue only from the first unshipped epoch. */
+  @Test
+  @KnownBug(ids = "KB1035", failure = "first epoch of the retained markers")
+  void longBacklogStartsAfterTheShippedEpoch() {
+    List<Position> positions = List.of(new Position(new byte[32 << 10]));
+    ClosedCuts cuts = ClosedCuts.EMPTY;
+    for (long epoch = 1; epoch <= 300; epoch++) {
+      ClosedMarker closed =
+          new ClosedMarker(
+              1, epoch, new Marker(epoch, positions), 1, ClosureFindings.NONE, 0, null);
+      cuts = cuts.appendCut(new ClosedCut(epoch, Map.of("bus", closed), Map.of("bus", 0L), null));
+    }
+
+    assertThat(cuts.listMarkers("bus", 1, 0).getFirst().firstEpoch())
+        .as("first epoch of the retained markers")
+        .isEqualTo(1);
   }
 }

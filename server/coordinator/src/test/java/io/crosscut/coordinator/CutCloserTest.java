@@ -6,6 +6,7 @@ import io.crosscut.connector.source.Marker;
 import io.crosscut.connector.source.Position;
 import io.crosscut.consensus.GroupMember;
 import io.crosscut.externalclient.DependencyToken;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Connection;
 import io.crosscut.platform.Message;
 import io.crosscut.platform.PeerIdentity;
@@ -67,6 +68,17 @@ class CutCloserTest {
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(commands).isNotEmpty();
     assertThat(closer.findObstacle()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(ids = "KB1853", failure = "commands for markers of 4 MiB")
+  void closesACutWhoseMarkersExceedOneCommand() throws IOException {
+    positionCount = GroupMember.MAX_COMMAND_BYTES / Position.MAX_BYTES;
+    startLeader();
+
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(commands.size()).as("commands for markers of 4 MiB").isPositive();
   }
 
   private void startLeader() throws IOException {
