@@ -2,6 +2,7 @@ package io.crosscut.agent.election;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -24,6 +25,10 @@ final class ProgressMonitor {
   static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
   private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(150);
+
+  /** A longer queue on the link or at the standbys can cause a timeout without a faulty writer. */
+  static final long MAX_NORMAL_DELAY_NANOS = MIN_TIMEOUT_NANOS / 2;
+
   private static final long MAX_TIMEOUT_NANOS = HOURS.toNanos(24);
   private static final long DECAY_INTERVAL_NANOS = SECONDS.toNanos(5);
 
@@ -47,6 +52,20 @@ final class ProgressMonitor {
 
   /** After an outage of the source, the writer gets as long again for the backlog, up to this. */
   private static final long MAX_RECOVERY_NANOS = SECONDS.toNanos(10);
+
+  /**
+   * A writer that ships a backlog for which it was not at fault gets this multiple of the backlog's
+   * age. Its oldest delta can be of any size, and a successor would start that delta again.
+   */
+  private static final int BACKLOG_TIMEOUT_MULTIPLIER = 16;
+
+  private static final long MAX_BACKLOG_TIMEOUT_NANOS = MINUTES.toNanos(5);
+
+  /** A writer of which the standbys store no frame for this long does not ship its backlog. */
+  private static final long MAX_FRAME_INTERVAL_NANOS = SECONDS.toNanos(10);
+
+  /** The lag falls briefly with each complete delta, so a backlog ends only after this time. */
+  private static final long BACKLOG_END_NANOS = SECONDS.toNanos(1);
 
   private static final int MAX_UNSHIPPED_COUNT = 100_000;
 
@@ -85,6 +104,10 @@ final class ProgressMonitor {
   /** The least lag of the present writer. A backlog that shrinks is progress. */
   private long minLagNanos;
 
+  /** The greatest lag of the present backlog for which the writer was not at fault, or 0. */
+  private long inheritedLagNanos;
+
+  private long backlogSeenAtNanos;
   private double lateShare;
 
   ProgressMonitor(Clock clock, Duration epochInterval) {
@@ -97,6 +120,7 @@ final class ProgressMonitor {
     excusedUntilNanos = updatedAtNanos;
     lagExcusedUntilNanos = updatedAtNanos;
     writerHealthyAtNanos = updatedAtNanos;
+    backlogSeenAtNanos = updatedAtNanos;
   }
 
   long getTimeoutNanos() {
@@ -106,6 +130,11 @@ final class ProgressMonitor {
   /** Returns whether this process has recently been unable to run. */
   boolean isStarved() {
     return lateShare > 0.5;
+  }
+
+  /** Returns whether the source has a backlog for which its present writer was not at fault. */
+  boolean hasInheritedBacklog() {
+    return inheritedLagNanos > 0;
   }
 
   /** Follows a change of the writer, which {@code isTakeover} unless it is the first. */
@@ -127,14 +156,22 @@ final class ProgressMonitor {
     closureReportedAtNanos = clock.getMonotonicNanos();
   }
 
-  /** Slow standbys would delay a successor's deltas as much, and need time for their backlog. */
+  /**
+   * Slow standbys or a full link would delay a successor's deltas as much, and need time for their
+   * backlog.
+   */
   void recordStorageDelay(long delayNanos) {
-    if (delayNanos > MIN_TIMEOUT_NANOS / 2) {
+    if (delayNanos > MAX_NORMAL_DELAY_NANOS) {
       lagExcusedUntilNanos =
           Math.max(
               lagExcusedUntilNanos,
               clock.getMonotonicNanos() + Math.min(2 * delayNanos, MAX_RECOVERY_NANOS));
     }
+  }
+
+  /** The writer leaves the link to another source's older epoch (rule 8), as a successor would. */
+  void recordYieldingWriter() {
+    minLagNanos = lagNanos;
   }
 
   void recordBusyWriter() {
@@ -192,6 +229,7 @@ final class ProgressMonitor {
                 || nowNanos <= Math.max(excusedUntilNanos, lagExcusedUntilNanos)
             ? lagNanos
             : Math.min(minLagNanos, lagNanos);
+    updateInheritedLag(roundTripNanos + 2 * MIN_TIMEOUT_NANOS, nowNanos);
     // A further halving must not make the present delays a cause for a takeover.
     if (getClosureDelayNanos() > backoffNanos / 2 || lagNanos > roundTripNanos + backoffNanos) {
       normalSinceNanos = nowNanos;
@@ -207,6 +245,7 @@ final class ProgressMonitor {
    * @param probeAgeNanos the time since the start of this process's last successful read of the
    *     source. A source that has not answered since the delay began is its probable cause
    * @param probeLatencyNanos the duration of those reads
+   * @param frameAgeNanos the time since a standby has stored a frame of the source
    * @param graceNanos is added to each timeout
    */
   Optional<String> findStall(
@@ -214,6 +253,7 @@ final class ProgressMonitor {
       long roundTripNanos,
       long probeAgeNanos,
       long probeLatencyNanos,
+      long frameAgeNanos,
       long graceNanos) {
     if (!isWriterStarved) {
       writerHealthyAtNanos = clock.getMonotonicNanos();
@@ -233,7 +273,9 @@ final class ProgressMonitor {
               .formatted(NANOSECONDS.toMillis(delayNanos)));
     }
     long growthNanos = lagNanos - minLagNanos;
-    if (growthNanos > roundTripNanos + 2 * limitNanos && probeAgeNanos < growthNanos) {
+    if (growthNanos > roundTripNanos + 2 * limitNanos
+        && probeAgeNanos < growthNanos
+        && !isShippingBacklog(frameAgeNanos)) {
       return Optional.of(
           "the standbys have waited %d ms for its delta".formatted(NANOSECONDS.toMillis(lagNanos)));
     }
@@ -248,6 +290,28 @@ final class ProgressMonitor {
                     && peakLatenessNanos < 2 * INTERVAL_NANOS
                     && (takeoverNanos <= MIN_TIMEOUT_NANOS || isStarvationLasting)
                     && graceNanos == 0);
+  }
+
+  private void updateInheritedLag(long maxNormalLagNanos, long nowNanos) {
+    if (lagNanos > maxNormalLagNanos) {
+      backlogSeenAtNanos = nowNanos;
+    } else if (nowNanos - backlogSeenAtNanos > BACKLOG_END_NANOS) {
+      inheritedLagNanos = 0;
+    }
+    if (minLagNanos > maxNormalLagNanos) {
+      inheritedLagNanos = Math.max(inheritedLagNanos, minLagNanos);
+    }
+  }
+
+  /**
+   * Returns whether the writer is still within its timeout for a backlog that it has inherited from
+   * its predecessor, or from an excused delay.
+   */
+  private boolean isShippingBacklog(long frameAgeNanos) {
+    long growthNanos = lagNanos - minLagNanos;
+    return Math.min(growthNanos, frameAgeNanos) < MAX_FRAME_INTERVAL_NANOS
+        && growthNanos
+            < Math.min(BACKLOG_TIMEOUT_MULTIPLIER * inheritedLagNanos, MAX_BACKLOG_TIMEOUT_NANOS);
   }
 
   /**

@@ -58,6 +58,9 @@ public final class TakeoverElection implements Election {
   /** Delays a takeover with only the coordinators' votes, which know no shipped marker. */
   private static final long LINK_OUTAGE_GRACE_NANOS = SECONDS.toNanos(2);
 
+  /** After an outage, or on a full link, the standbys vote for the first agent that they hear. */
+  private static final long SHARED_DELAY_GRACE_NANOS = SECONDS.toNanos(1);
+
   private final SourceContext context;
   private final Clock clock;
   private final ReplicaGroups groups;
@@ -84,6 +87,7 @@ public final class TakeoverElection implements Election {
   private long challengedAtNanos;
   private long votedSinceNanos;
   private long probedAtNanos;
+  private long standbysDelayedAtNanos;
 
   /**
    * Calls {@code listener} after each change of the role or the votes.
@@ -109,6 +113,7 @@ public final class TakeoverElection implements Election {
     findings = new LossFindings(context, process, witnesses);
     votedSinceNanos = clock.getMonotonicNanos();
     probedAtNanos = votedSinceNanos;
+    standbysDelayedAtNanos = votedSinceNanos;
     context.platform().loop().scheduleRepeatedly(ProgressMonitor.INTERVAL_NANOS, this::runTimers);
   }
 
@@ -190,7 +195,21 @@ public final class TakeoverElection implements Election {
 
   private void runTimers() {
     ReplicaGroup group = groups.getCurrentGroup();
-    monitor.recordStorageDelay(group.findStorageDelayNanos());
+    long linkQueueingNanos = 0;
+    if (role != Role.WRITER) {
+      // A candidate sends no frames, so a queue that it meets is not on the writer's host.
+      group.updateRoundTrips(ProgressMonitor.INTERVAL_NANOS);
+      linkQueueingNanos = group.findOwnQueueingNanos();
+    }
+    monitor.recordStorageDelay(Math.max(group.findStorageDelayNanos(), linkQueueingNanos));
+    if (!reachesStandbys()
+        || monitor.hasInheritedBacklog()
+        || linkQueueingNanos > ProgressMonitor.MAX_NORMAL_DELAY_NANOS) {
+      standbysDelayedAtNanos = clock.getMonotonicNanos();
+    }
+    if (group.hasOlderBacklog(context.config().getEpochInterval())) {
+      monitor.recordYieldingWriter();
+    }
     monitor.updateProgress(
         markers.getMarkerEpoch(),
         reachesStandbys() && group.hasUncongestedQuorum()
@@ -253,6 +272,7 @@ public final class TakeoverElection implements Election {
             groups.getCurrentGroup().findRoundTripNanos(),
             probe.getAgeNanos(),
             probe.getLatencyNanos(),
+            groups.getCurrentGroup().findFrameAgeNanos(),
             getGraceNanos()
                 + (hasBetterCandidate() ? monitor.getTimeoutNanos() + CHALLENGE_TIMEOUT_NANOS : 0))
         .ifPresent(
@@ -395,8 +415,16 @@ public final class TakeoverElection implements Election {
     boolean replacesWriter =
         otherWriter != null || witnesses.streamPredecessors().findAny().isPresent();
     return role == Role.CANDIDATE && replacesWriter && groups.hasOtherAgents()
-        ? getGraceNanos()
+        ? Math.max(getGraceNanos(), isWriterDelayed() ? SHARED_DELAY_GRACE_NANOS : 0)
         : 0;
+  }
+
+  /** Returns whether a witness still hears the writer after a delay that this process shared. */
+  private boolean isWriterDelayed() {
+    return clock.getMonotonicNanos() - standbysDelayedAtNanos < SHARED_DELAY_GRACE_NANOS
+        && witnesses
+            .listRunningCompetitors()
+            .anyMatch(other -> other.priority() == Priority.WRITER);
   }
 
   private long getGraceNanos() {

@@ -14,6 +14,7 @@ import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.session.Dialer;
 import io.crosscut.protocol.session.Endpoint;
 import io.crosscut.protocol.session.StripeSelector;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -125,6 +126,11 @@ public final class ReplicaGroup {
     if (links.stream().anyMatch(link -> link.hasAcknowledgedWithin(2 * elapsedNanos))) {
       links.forEach(link -> link.addUnresponsiveTime(elapsedNanos));
     }
+    updateRoundTrips(elapsedNanos);
+  }
+
+  /** The part of {@link #runTimers} for a process that sends no frames. */
+  public void updateRoundTrips(long elapsedNanos) {
     links.forEach(StandbyLink::refreshRoundTrip);
     long roundTripNanos = findRoundTripNanos();
     if (roundTripNanos > 0) {
@@ -202,6 +208,20 @@ public final class ReplicaGroup {
         .orElse(Long.MAX_VALUE);
   }
 
+  /**
+   * Returns whether another source is so far behind this one's oldest missing delta that this
+   * source's writer may send only with background priority.
+   */
+  public boolean hasOlderBacklog(Duration epochInterval) {
+    long missingEpoch = findReplicatedEpoch().orElse(0) + 1;
+    return missingEpoch - Shipper.countPriorityLeadEpochs(epochInterval) > findOldestSendingEpoch();
+  }
+
+  /** Returns the time since any node has reported a new frame of the source. */
+  public long findFrameAgeNanos() {
+    return links.stream().mapToLong(StandbyLink::getFrameAgeNanos).min().orElseThrow();
+  }
+
   /** Returns the shortest current round trip to a working node, or 0 if none is known. */
   public long findRoundTripNanos() {
     return links.stream()
@@ -217,11 +237,15 @@ public final class ReplicaGroup {
     return currentBaseNanos == Long.MAX_VALUE ? 0 : Math.min(previousBaseNanos, currentBaseNanos);
   }
 
+  /** Returns the time for which this process's own messages queue on the link. */
+  public long findOwnQueueingNanos() {
+    return findRoundTripNanos() - getBaseRoundTripNanos();
+  }
+
   /** Returns the time for which this agent's frames, or the oldest epoch's, queue on the link. */
   long findLinkQueueingNanos() {
     return Math.max(
-        findRoundTripNanos() - getBaseRoundTripNanos(),
-        findCurrentQuorumValue(Acknowledgement::linkQueueingNanos));
+        findOwnQueueingNanos(), findCurrentQuorumValue(Acknowledgement::linkQueueingNanos));
   }
 
   /** Returns the time for which frames queue on the link and between the nodes. */

@@ -95,8 +95,12 @@ final class Shipper implements StandbyLink.Listener {
     this.failureListener = failureListener;
     access = context.access();
     guard = context.createGuard();
-    priorityLeadEpochs = 1 + PRIORITY_LEAD.dividedBy(context.config().getEpochInterval());
+    priorityLeadEpochs = countPriorityLeadEpochs(context.config().getEpochInterval());
     sender = new FrameSender(context, group, WindowLimit.EMPTY_QUEUE_NANOS);
+  }
+
+  static long countPriorityLeadEpochs(Duration epochInterval) {
+    return 1 + PRIORITY_LEAD.dividedBy(epochInterval);
   }
 
   void start() {

@@ -76,6 +76,7 @@ public final class StandbyLink {
   private @Nullable LateEvidence lateEvidence;
   private @Nullable EpochKey epochKey;
   private long acknowledgedAtNanos;
+  private long inventoryChangedAtNanos;
   private long unresponsiveNanos;
   private long newestStoredSentAtNanos;
   private long suspectedUntilNanos;
@@ -90,6 +91,7 @@ public final class StandbyLink {
     name = standby.name();
     newestStoredSentAtNanos = clock.getMonotonicNanos();
     suspectedUntilNanos = newestStoredSentAtNanos;
+    inventoryChangedAtNanos = newestStoredSentAtNanos;
     controlDialer = new Dialer(platform, standby, hello, new ControlListener());
     for (int index = 0; index < DATA_CONNECTION_COUNT; index++) {
       dataDialers.add(new Dialer(platform, standby, hello, new DataListener(index)));
@@ -196,6 +198,11 @@ public final class StandbyLink {
     controlDialer.pingIfOlderThan(ROUND_TRIP_MAX_AGE_NANOS);
   }
 
+  /** Returns the time since the node has reported a new frame of the source, from any sender. */
+  long getFrameAgeNanos() {
+    return clock.getMonotonicNanos() - inventoryChangedAtNanos;
+  }
+
   public boolean hasAcknowledgedWithin(long nanos) {
     return acknowledgement != null && clock.getMonotonicNanos() - acknowledgedAtNanos < nanos;
   }
@@ -266,6 +273,10 @@ public final class StandbyLink {
       }
       if (message instanceof Acknowledgement received && isExpected(received)) {
         boolean first = acknowledgement == null;
+        if (!received.inventory().partialSets().isEmpty()
+            || received.inventory().getCompleteThrough() > getInventory().getCompleteThrough()) {
+          inventoryChangedAtNanos = clock.getMonotonicNanos();
+        }
         acknowledgement = received;
         hasUnconfirmedConnection = false;
         acknowledgedAtNanos = clock.getMonotonicNanos();

@@ -44,6 +44,19 @@ final class ClosureScenarioTest {
     assertThat(run.finishScenario().savedEpochs().listRanges()).hasSize(1);
   }
 
+  /** KB2421. With one such write in each round, every closure is longer than the one before. */
+  @Test
+  void closuresKeepUpWithLargeWritesInRoundsOfBoundedSize() {
+    ExternalServer server = run.getServers().getLast();
+    server.scannedBytesPerWrite = 4 << 20;
+    long startEpoch = run.getSavedEpoch();
+
+    simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(run.getSavedEpoch() - startEpoch).as("saved epochs of 40").isGreaterThan(35);
+    assertThat(server.maxScanBytes).isLessThanOrEqualTo(32 << 20);
+  }
+
   /** KB1854. */
   @Test
   void preparesAProposalInSteps() throws IOException {

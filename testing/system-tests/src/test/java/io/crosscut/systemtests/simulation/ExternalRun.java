@@ -20,6 +20,7 @@ import io.crosscut.protocol.message.ShippingProtocol.Acknowledgement;
 import io.crosscut.protocol.message.ShippingProtocol.AgentState;
 import io.crosscut.protocol.message.ShippingProtocol.DirectFrame;
 import io.crosscut.protocol.message.ShippingProtocol.Frame;
+import io.crosscut.simulation.SharedLink;
 import io.crosscut.simulation.SimulatedClusters;
 import io.crosscut.simulation.SimulatedHost;
 import io.crosscut.simulation.SimulatedNetwork;
@@ -76,7 +77,11 @@ final class ExternalRun {
     /** One server is unreachable for longer than the others keep their logs. */
     LONG_OUTAGE,
     /** Likewise for the seeding of one server. */
-    LONG_SEEDING
+    LONG_SEEDING,
+    /** The agents of a log server reach its former leader, whose log no longer grows. */
+    DEPOSED_LEADER,
+    /** A server's stream appears only after the proposal of each closure. */
+    LATE_STREAM
   }
 
   static final List<WriterFault> WRITER_FAULTS = List.of(WriterFault.values());
@@ -176,6 +181,37 @@ final class ExternalRun {
     return run.countTakeovers(Duration.ofSeconds(4));
   }
 
+  /** Starts a cluster with candidates for each source, and runs it until its cuts are fresh. */
+  static ExternalRun startWithCandidates(long seed) {
+    ExternalRun run = new ExternalRun(seed, List.of(3, 2, 2));
+    run.startCluster();
+    run.simulation.runFor(Duration.ofSeconds(3));
+    return run;
+  }
+
+  ExternalAgents getAgents() {
+    return agents;
+  }
+
+  List<SimulatedProcess> listStandbyProcesses() {
+    return nodes.stream()
+        .filter(node -> STANDBYS.contains(node.name))
+        .map(SimulatedNode::getProcess)
+        .toList();
+  }
+
+  long getWriteCount() {
+    return writesById.size();
+  }
+
+  long getSavedEpoch() {
+    return savedEpoch;
+  }
+
+  SharedLink limitLinkBandwidth(long bytesPerSecond) {
+    return simulation.getNetwork().limitBandwidth(primaryHosts, STANDBYS, bytesPerSecond);
+  }
+
   /**
    * Runs {@code seed} with events from {@code events}, and throws an {@link AssertionError} on a
    * violation.
@@ -190,7 +226,7 @@ final class ExternalRun {
     }
   }
 
-  private int countTakeovers(Duration duration) {
+  int countTakeovers(Duration duration) {
     Duration step = Duration.ofMillis(20);
     Map<ExternalServer, SimulatedNode> writersByServer = new HashMap<>();
     int takeoverCount = 0;
@@ -406,6 +442,14 @@ final class ExternalRun {
         runLongAbsence(server);
         server.delaysSnapshot = false;
       }
+      case DEPOSED_LEADER -> {
+        ExternalServer deposed = server.hasItems ? servers.getLast() : server;
+        applyFault(
+            () -> deposed.deposedLogLength = deposed.log.size(),
+            () -> deposed.deposedLogLength = null);
+      }
+      case LATE_STREAM ->
+          applyFault(() -> server.listsStreamLate = true, () -> server.listsStreamLate = false);
       case UNTRACKED_WRITE -> clients.getFirst().writeWithoutToken(server);
       case FALSE_TOKEN ->
           clients

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,21 @@ final class ExternalServer {
   int firstRetainedIndex;
 
   boolean delaysSnapshot;
+
+  /** Returns the size of the incompressible value of the write with an id. */
+  LongToIntFunction valueBytesById = _ -> 0;
+
+  /** Each write counts as this many bytes towards the limit of a scan for dependencies. */
+  int scannedBytesPerWrite = 1;
+
+  /** The greatest limit that a scan for dependencies has had. */
+  int maxScanBytes;
+
+  /**
+   * The length of the log on a deposed leader, which still answers the agents; null without one.
+   * Only a proposal asks the replicas, and fails.
+   */
+  @Nullable Integer deposedLogLength;
 
   /** The next proposal needs this many steps of preparation. */
   int backlogStepCount;

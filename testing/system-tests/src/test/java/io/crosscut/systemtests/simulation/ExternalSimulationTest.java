@@ -90,6 +90,11 @@ final class ExternalSimulationTest {
     ExternalRun.runSeed(1, List.of(Event.STALE_CANDIDATE));
   }
 
+  @Test
+  void savesOnlyCompleteCutsThroughDeposedLeadersAndLateStreams() {
+    ExternalRun.runSeed(1, List.of(Event.DEPOSED_LEADER, Event.LATE_STREAM));
+  }
+
   /** The later events take long, so they run only if {@code simulation.faults} names them. */
   private static List<ExternalRun.Result> runRange() {
     String names = System.getProperty("simulation.faults", "");

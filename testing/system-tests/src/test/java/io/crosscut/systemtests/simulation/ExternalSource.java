@@ -1,6 +1,7 @@
 package io.crosscut.systemtests.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crosscut.connector.external.CutClosure;
 import io.crosscut.connector.external.CutClosure.ItemListing;
@@ -27,6 +28,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -122,6 +124,9 @@ final class ExternalSource implements Source, CutClosure {
   public List<Marker> placeMarkers(long firstEpoch, long lastEpoch, @Nullable Marker previous)
       throws IOException {
     requireReachable();
+    if (server.deposedLogLength != null) {
+      throw new IOException("the replicas of " + server + " do not confirm its leader");
+    }
     if (server.backlogStepCount > 0) {
       throw new AssertionError("the proposal has not been prepared");
     }
@@ -133,7 +138,8 @@ final class ExternalSource implements Source, CutClosure {
   @Override
   public Marker readTail() throws IOException {
     requireReachable();
-    return createContent(server.log.size(), List.of()).encodeMarker(0);
+    return createContent(requireNonNullElse(server.deposedLogLength, server.log.size()), List.of())
+        .encodeMarker(0);
   }
 
   @Override
@@ -192,8 +198,10 @@ final class ExternalSource implements Source, CutClosure {
   public DependencyCursor openDependencyCursor(Marker start, Marker end) throws IOException {
     Iterator<ExternalWrite> writes =
         listWrites(Content.decodeMarker(start), Content.decodeMarker(end)).iterator();
-    return (_, sink) -> {
-      for (int count = 0; count < MAX_WRITES_PER_READ && writes.hasNext(); count++) {
+    return (maxBytes, sink) -> {
+      server.maxScanBytes = Math.max(server.maxScanBytes, maxBytes);
+      int maxCount = Math.clamp(maxBytes / server.scannedBytesPerWrite, 1, MAX_WRITES_PER_READ);
+      for (int count = 0; count < maxCount && writes.hasNext(); count++) {
         ExternalWrite write = writes.next();
         if (write.token() == null) {
           sink.acceptUntrackedWrite();
@@ -273,10 +281,12 @@ final class ExternalSource implements Source, CutClosure {
     }
   }
 
-  private static void passRecord(long id, RecordSink sink) throws IOException {
+  private void passRecord(long id, RecordSink sink) throws IOException {
+    byte[] value = new byte[server.valueBytesById.applyAsInt(id)];
+    new SplittableRandom(id).nextBytes(value);
     ByteWriter record = new ByteWriter();
     new MutationWriter(record)
-        .put(ByteBuffer.allocate(Long.BYTES).putLong(0, id), ByteBuffer.allocate(0));
+        .put(ByteBuffer.allocate(Long.BYTES).putLong(0, id), ByteBuffer.wrap(value));
     sink.acceptRecord(0, record.getArray(), 0, record.getSize());
   }
 }
