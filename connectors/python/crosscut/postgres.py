@@ -55,7 +55,9 @@ _BODY_QUERY = """SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.strin
 # The errors of VACUUM and the like, and of a procedure's COMMIT, in a transaction block.
 _BLOCK_ERRORS = (psycopg.errors.ActiveSqlTransaction, psycopg.errors.InvalidTransactionTermination)
 _CURRENT_ID = "pg_catalog.pg_current_xact_id_if_assigned()::pg_catalog.xid"
-_ASSIGNED_ID = "pg_catalog.pg_current_xact_id()::pg_catalog.xid"
+# The function fails on a replica, and the planner would evaluate it before a WHERE clause.
+_ASSIGNED_ID = """CASE WHEN NOT pg_catalog.pg_is_in_recovery()
+  THEN pg_catalog.pg_current_xact_id()::pg_catalog.xid END"""
 _NO_ID = "'0'::pg_catalog.xid"
 _CURRENT_OR_NO_ID = f"COALESCE({_CURRENT_ID}, {_NO_ID})"
 _PAGE_HEADER_BYTES = 24
@@ -285,7 +287,11 @@ class TrackedConnection(psycopg.Connection[Row]):
                 return False
             if name not in inspected_names:
                 inspected_names.add(name)
-                body = self._execute_sql(_BODY_QUERY.format(name.encode().hex()))[0]
+                try:
+                    body = self._execute_sql(_BODY_QUERY.format(name.encode().hex()))[0]
+                except (psycopg.DataError, psycopg.ProgrammingError):
+                    # The body is not UTF-8, or the role may not read the catalog.
+                    return False
                 names += list_called_names(bytes.fromhex(body).decode())
         return True
 

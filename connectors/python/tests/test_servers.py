@@ -261,6 +261,8 @@ class ServerTest(unittest.TestCase):
         ):
             with (
                 self.subTest(statement),
+                # A failed script makes the token incomplete, and so the next one untracked.
+                DependencyContext().make_current(),
                 closing(psycopg.connect(os.environ["LEDGER_URL"], autocommit=True)) as plain,
                 closing(self.connect_ledger(autocommit=True)) as ledger,
             ):

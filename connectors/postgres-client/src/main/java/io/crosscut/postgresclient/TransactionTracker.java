@@ -72,8 +72,10 @@ final class TransactionTracker {
   private static final String CURRENT_TRANSACTION_ID =
       "pg_catalog.pg_current_xact_id_if_assigned()::pg_catalog.xid";
 
+  /** The function fails on a replica, and the planner would evaluate it before a WHERE clause. */
   private static final String ASSIGNED_TRANSACTION_ID =
-      "pg_catalog.pg_current_xact_id()::pg_catalog.xid";
+      "CASE WHEN NOT pg_catalog.pg_is_in_recovery()"
+          + " THEN pg_catalog.pg_current_xact_id()::pg_catalog.xid END";
 
   /** The driver's errors for a missing parameter, a closed statement and a wrong method. */
   private static final List<String> UNSENT_ERROR_STATES = List.of("22023", "55000", "42809");

@@ -627,6 +627,18 @@ class TrackingDataSourceTest {
   }
 
   @Test
+  void committingScriptRunsOnAReplica() throws Exception {
+    PostgresServer replica = cluster.listReplicas().getFirst();
+    replica.waitUntil(() -> replica.queryValue("SELECT count(*) >= 0 FROM payment").equals("t"));
+    try (Connection reader = wrapDataSource(replica.createDataSource(APPLICATION_USER));
+        Statement query = reader.createStatement()) {
+      query.execute("BEGIN; SELECT FROM payment; COMMIT");
+    }
+
+    assertThat(WalHistory.decodeHistory(getPosition().history()).isReplica()).isTrue();
+  }
+
+  @Test
   void replicasPositionCoversWhatItHasReceivedAndNotReplayed() throws Exception {
     PostgresServer replica = cluster.listReplicas().getFirst();
     replica.executeSql("SELECT pg_wal_replay_pause()");
