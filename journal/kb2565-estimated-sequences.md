@@ -23,4 +23,4 @@ The reader looks at `pg_locks` before it connects, and repeats a failed connecti
 **Cost.** One more pass over up to 4 MiB of WAL in each proposal; not measured. About 11 more bytes of the marker for each sequence, which an earlier build cannot decode. A role without the grant now connects to each database every 10 s, or once a minute if that is denied.
 
 **What remains.** Values repeat if production uses more than the skipped ones while the sequence is unreadable, beyond 500 sequences, and in a database that the role has never reached.
-A new sequence waits for the periodic search if those searches miss it, or if it is copied with a database. If the copy replays its creation, `nextval` then fails: PostgreSQL up to 15.18 copies its initial fork before it has flushed it. A database lock that is taken while the agent connects delays one cut by `timeout_ms`.
+A new sequence waits for the periodic search if those searches miss it, or if it is copied with a database. A database lock that is taken while the agent connects delays one cut by `timeout_ms`.

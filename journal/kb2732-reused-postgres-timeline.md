@@ -7,6 +7,8 @@
 A restore does not know the timelines of later cuts, and the copy's own runs before its first base backup are unknown too. So the copy skips 16 timelines for each promotion of the backup, by a `restore_command` that yields their history files.
 The dropped position is then on no ancestor, and missing. Numbers can still coincide after more than 16 dropped failovers, or by chance after several rewinds. The count starts again after 32 promotions, because each skipped timeline costs the recovery a shell.
 
+A replica's position has only a lower bound on its timeline, so a read of a dropped commit there was untracked too. The first marker of a restored server now has its fork as the end of a run, beyond which every position is lost.
+
 **KB2733.** A resumed restore allocates new ports, but skipped a completed data directory. It now updates the address of one that has never started.
 
-**Test.** `RestoreTest.resumedPromotionHasItsNewPortAndNoTimelineOfTheDroppedHistory`.
+**Test.** `RestoreTest.resumedPromotionHasItsNewPortAndNoTimelineOfTheDroppedHistory`, and `FailoverTest.restoredCopyOfAReplicatedSourceIsADivergence`.

@@ -228,11 +228,20 @@ class FailoverTest {
         .isEqualTo(Presence.UNVERIFIABLE);
   }
 
-  /** KB2731. The copy's WAL is that of a synchronous replica that was promoted at the cut. */
+  /**
+   * KB2731 and KB2732. The copy's WAL is that of a synchronous replica that was promoted at the
+   * cut.
+   */
   @Test
   void restoredCopyOfAReplicatedSourceIsADivergence() throws Exception {
     startCluster(1, Replication.SYNCHRONOUS);
     Marker cut = backup.saveCut();
+    primary.executeSql("INSERT INTO payment VALUES (1)");
+    awaitReplay(cluster.listReplicas().getFirst());
+    PositionDependency droppedRead;
+    try (TrackedClient reader = new TrackedClient(cluster.listReplicas().getFirst())) {
+      droppedRead = reader.executeSql(SUM_QUERY);
+    }
     PostgresServer copy = backup.startCopy(cut);
     PostgresConfig config =
         TestBackup.createConfig(cluster, List.of(copy.getAddress()), directory, 60_000);
@@ -244,7 +253,8 @@ class FailoverTest {
       assertThatThrownBy(() -> next.source.openSuccessorSnapshot(cut))
           .isInstanceOf(SourceDivergedException.class);
       next.seedSource();
-      next.saveCut();
+      assertThat(next.source.extendMarker(next.proposeMarker(), List.of(droppedRead)).missing())
+          .containsExactly(droppedRead);
     }
   }
 

@@ -256,6 +256,26 @@ class RestoreTest {
     }
   }
 
+  /** KB2703. No cut has the sequences of a template. */
+  @Test
+  void replayedUnloggedSequenceWithoutAValueIsReadable() throws Exception {
+    backup.seedSource();
+    try (Connection connection = RandomWorkload.openConnection(server, "template1");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE UNLOGGED SEQUENCE payment_id START 5");
+      Marker cut = backup.saveCut();
+      statement.execute("DROP SEQUENCE payment_id");
+
+      try (PostgresServer copy = backup.startCopy(cut);
+          Connection restored = RandomWorkload.openConnection(copy, "template1");
+          Statement query = restored.createStatement();
+          ResultSet row = query.executeQuery("SELECT nextval('payment_id')")) {
+        assertThat(row.next()).isTrue();
+        assertThat(row.getLong(1)).isEqualTo(5);
+      }
+    }
+  }
+
   /** Release 8636c883 documented that role. */
   @Test
   void roleWithoutPgReadAllDataSavesARestorableCut() throws Exception {

@@ -125,6 +125,17 @@ class SequenceReaderTest {
         }
         readAfterInterval(reader, primary);
         assertThat(sequences).map(UnloggedSequence::lastValue).containsExactly(100L);
+
+        // KB2704. The cut of the first read after a rewrite can still have the earlier file.
+        String earlierPath = sequences.getFirst().path();
+        try (Connection connection = other.getConnection();
+            Statement statement = connection.createStatement()) {
+          statement.execute("ALTER SEQUENCE payment_id CACHE 2");
+        }
+        readAfterInterval(reader, primary);
+        assertThat(sequences).map(UnloggedSequence::path).hasSize(2).contains(earlierPath);
+        readAfterInterval(reader, primary);
+        assertThat(sequences).map(UnloggedSequence::path).hasSize(1).doesNotContain(earlierPath);
       }
     }
   }

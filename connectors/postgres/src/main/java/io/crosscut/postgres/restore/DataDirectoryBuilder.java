@@ -61,6 +61,23 @@ final class DataDirectoryBuilder {
       host replication all samehost scram-sha-256
       """;
 
+  /**
+   * The server can copy a replayed initial fork before it has flushed it, which leaves the sequence
+   * unreadable. Its checkpoint precedes this script, so the loop repeats that copy.
+   */
+  private static final String INSTALL_SCRIPT_START =
+      """
+      set -e
+      install_page() {
+        [ ! -s "$2_init" ] || [ "$(tail -c %d "$2_init" | od -An -tx4 -N4)" != ' %08x' ] ||
+          dd if="$1" of="$2" conv=notrunc,fsync status=none
+      }
+      for file in base/*/*_init pg_tblspc/*/*/*/*_init; do
+        install_page "$file" "${file%%_init}"
+      done
+      """
+          .formatted(SequencePage.SPECIAL_BYTES, SequencePage.SEQUENCE_MAGIC);
+
   private final Disk disk;
   private final BackupDirectory backup;
   private final Path files;
@@ -209,20 +226,11 @@ final class DataDirectoryBuilder {
   private void writeSequences() throws IOException {
     disk.deleteRecursively(files.resolve(SEQUENCE_DIRECTORY));
     disk.createDirectories(files.resolve(SEQUENCE_DIRECTORY));
-    StringBuilder script = new StringBuilder("set -e\n");
+    StringBuilder script = new StringBuilder(INSTALL_SCRIPT_START);
     for (UnloggedSequence sequence : backup.listSequences()) {
       String pageFile = SEQUENCE_DIRECTORY + "/" + sequence.path().replace('/', '-');
       AtomicFiles.replace(disk, files.resolve(pageFile), SequencePage.encodePage(sequence));
-      script.append(
-          """
-          [ ! -f %1$s_init ] || [ "$(od -An -tx4 -j%3$d -N4 %1$s_init)" != ' %4$08x' ] ||
-            dd if=%2$s of=%1$s conv=notrunc,fsync status=none
-          """
-              .formatted(
-                  sequence.path(),
-                  pageFile,
-                  sequence.pageBytes() - SequencePage.SPECIAL_BYTES,
-                  SequencePage.SEQUENCE_MAGIC));
+      script.append("install_page " + pageFile + " " + sequence.path() + "\n");
     }
     writeFile(SEQUENCE_DIRECTORY + "/install.sh", script.toString());
   }

@@ -132,7 +132,7 @@ final class LiveHistory implements WalInput {
     }
     rememberProbe(probe);
     WalPosition end = previous == null ? probe.getEndPosition() : previous.withProbe(probe);
-    for (RunEnd newEnd : newEnds) {
+    for (RunEnd newEnd : previous == null ? RunEndFinder.findRestoreEnds(current) : newEnds) {
       end = end.addRunEnd(newEnd);
     }
     return end.addReplicaRuns(finder.listReplicaRunIds());

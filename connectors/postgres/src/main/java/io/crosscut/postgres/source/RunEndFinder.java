@@ -57,6 +57,21 @@ final class RunEndFinder {
                 session.hasAsynchronousSetting(/* isFailover= */ false)));
   }
 
+  /** Returns the fork of a restored copy, if any. Any server can have had the WAL beyond it. */
+  static List<RunEnd> findRestoreEnds(PrimarySession session) {
+    return session.getHistory().forks().stream()
+        .filter(session::isRestoredAt)
+        .map(
+            fork ->
+                new RunEnd(
+                    fork.parentTimeline(),
+                    0,
+                    fork.lsn(),
+                    /* isReplicaAhead= */ true,
+                    /* hasAsynchronousSetting= */ false))
+        .toList();
+  }
+
   /** Returns the end of the run of {@code probe} and each later fork; none if it still runs. */
   List<RunEnd> findRunEnds(PrimarySession session, Probe probe) throws IOException {
     Probe current = session.getLastProbe();
