@@ -34,6 +34,7 @@ public record DroppedRecordReader(CatalogClient catalog, int timeline)
           StoredDeltas.listDeltas(
               deltas.getReader(),
               source.get(),
+              history.watermark().savedEpochs(),
               Math.max(rewind.get().epoch(), floorEpoch) + 1,
               history.findNewestEpoch(timeline))) {
         DeltaScanner.scanRecords(

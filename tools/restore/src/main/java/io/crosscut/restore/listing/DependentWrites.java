@@ -66,12 +66,14 @@ public record DependentWrites(
     Map<String, Long> replicatedEpochs =
         catalog.getStatus().sources().stream()
             .collect(Collectors.toMap(SourceStatus::name, SourceStatus::replicatedEpoch));
+    IntervalSet savedEpochs = catalog.readWatermark().watermark().savedEpochs();
     List<StoredDeltas> ranges = new ArrayList<>();
     for (SourceHistory source : listOtherSources()) {
       ranges.addAll(
           StoredDeltas.listDeltas(
               reader,
               source,
+              savedEpochs,
               firstEpoch,
               Math.min(maxEpoch, replicatedEpochs.getOrDefault(source.getName(), 0L))));
     }

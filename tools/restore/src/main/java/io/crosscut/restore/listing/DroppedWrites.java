@@ -40,7 +40,8 @@ public final class DroppedWrites {
                 .intersect(IntervalSet.ofRange(1, lastSavedEpoch))
                 .listRanges()) {
           ranges.addAll(
-              StoredDeltas.listDeltas(deltas.getReader(), source, range.first(), range.last()));
+              StoredDeltas.listDeltas(
+                  deltas.getReader(), source, cuts.savedEpochs(), range.first(), range.last()));
         }
       }
       WriteList list =

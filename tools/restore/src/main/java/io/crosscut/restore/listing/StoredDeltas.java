@@ -19,9 +19,15 @@ public record StoredDeltas(SourceHistory source, SequenceId sequence, IntervalSe
   /**
    * Lists the deltas of {@code source} from {@code firstEpoch} to {@code lastEpoch}. A generation
    * that has ended can lack its last ones, which then reached only the base of the next.
+   *
+   * @param savedEpochs their deltas are listed even if they cannot be read
    */
   public static List<StoredDeltas> listDeltas(
-      DeltaReader reader, SourceHistory source, long firstEpoch, long lastEpoch)
+      DeltaReader reader,
+      SourceHistory source,
+      IntervalSet savedEpochs,
+      long firstEpoch,
+      long lastEpoch)
       throws IOException {
     List<StoredDeltas> ranges = new ArrayList<>();
     for (Generation generation : source.generations()) {
@@ -29,7 +35,8 @@ public record StoredDeltas(SourceHistory source, SequenceId sequence, IntervalSe
       long first = Math.max(firstEpoch, generation.firstEpoch());
       long last = Math.min(lastEpoch, source.getEpochsOf(generation).getLast());
       if (last < lastEpoch) {
-        last = findLastStoredEpoch(reader, sequence, first, last);
+        long lastSavedEpoch = savedEpochs.intersect(IntervalSet.ofRange(first, last)).getLast();
+        last = findLastStoredEpoch(reader, sequence, Math.max(first, lastSavedEpoch + 1), last);
       }
       if (first <= last) {
         ranges.add(new StoredDeltas(source, sequence, new IntervalSet.Range(first, last)));
@@ -42,7 +49,7 @@ public record StoredDeltas(SourceHistory source, SequenceId sequence, IntervalSe
    * Finds the end of the deltas from {@code first} on by binary search; {@code first - 1} without
    * any.
    */
-  public static long findLastStoredEpoch(
+  private static long findLastStoredEpoch(
       DeltaReader reader, SequenceId sequence, long first, long last) throws IOException {
     long storedEpoch = first - 1;
     long absentEpoch = last + 1;
