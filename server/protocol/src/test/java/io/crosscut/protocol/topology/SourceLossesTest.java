@@ -123,6 +123,21 @@ final class SourceLossesTest {
   }
 
   @Test
+  @KnownBug(ids = "KB1857", failure = "lost runs that the acknowledgement waives")
+  void acknowledgementWaivesEveryReportedRun() {
+    List<Proof> proofs =
+        LongStream.rangeClosed(1, LostProofs.MAX_PROOF_COUNT + 1)
+            .mapToObj(run -> new Proof(1, run * RUN, 60, 50, 0))
+            .toList();
+
+    proofs.forEach(proof -> reportUnclosedCut(70, proof, 0));
+
+    assertThat(proofs)
+        .as("lost runs that the acknowledgement waives")
+        .allMatch(proof -> source.acceptsMissingDependency(proof, ACKNOWLEDGED_EPOCH + 1));
+  }
+
+  @Test
   void oneAlertListsEveryLostRunThatAServiceRemembers() {
     List<Proof> proofs =
         LongStream.rangeClosed(1, 256)
