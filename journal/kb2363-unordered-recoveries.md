@@ -53,3 +53,10 @@ Two nodes that have omitted each other, and differ in a promotion, refuse each o
 - A node that returns during `promote --accept-loss-after` discards the cuts whose loss the operator has accepted.
 
 **Rerun.** `earlier_recovery_revives_promotion.py` passes, and showed [KB2522](kb2522-dropped-standby-stops-cuts.md). A first run was ended by a limit of 200 s before its last check.
+
+## A return while production runs
+
+`RecoverySimulationTest` has no primary region, so it checks neither cuts nor services. `ReturningStandbySimulationTest` drops a promotion or a planned switchover, lets the old primary save cuts, and returns the omitted standby
+alone, after restarts, isolated from its peers, or during a link outage. Twelve seeds pass. Seed 1 catches both mutants: `rule-11-adopt-dropped-promotion` drops 189 confirmed cuts, and `rule-16-dropped-switchover-seals` seals production.
+
+A reader that reaches only the dropped standby, which reaches no peer, cannot be protected. Both are in the same state as if the other two had been destroyed without a recovery, and `restore` must work then.

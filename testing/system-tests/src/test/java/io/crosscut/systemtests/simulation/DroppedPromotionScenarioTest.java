@@ -3,55 +3,23 @@ package io.crosscut.systemtests.simulation;
 import static io.crosscut.simulation.SimulatedClusters.STANDBYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crosscut.admin.decision.DecisionSession;
-import io.crosscut.admin.decision.SealEvidence;
-import io.crosscut.admin.decision.SealRequester;
-import io.crosscut.protocol.config.ClusterConfig;
 import io.crosscut.protocol.message.EvidenceProtocol.LateEvidence;
-import io.crosscut.protocol.message.ShippingProtocol.TimelineSealed;
-import io.crosscut.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Standbys that disagree on a promotion, while the former primary region keeps running. */
-final class DroppedPromotionScenarioTest extends StandbyGroupScenario {
-  private static final SystemParameters PARAMETERS = SystemParameters.DEFAULT;
-  private static final List<String> SURVIVORS = STANDBYS.subList(1, 3);
-
-  private final ClusterConfig config =
-      ClusterLayout.ONE_GROUP.createConfig(
-          PARAMETERS, ClusterLayout.ONE_GROUP.defineSources(PARAMETERS, false), 1);
-  private PrimaryRegion region;
+final class DroppedPromotionScenarioTest extends DroppedPromotionScenario {
   private int evidenceCount;
-
-  @BeforeEach
-  void startBackup() {
-    region = new PrimaryRegion(simulation, PARAMETERS, config, new ConfigDistribution(), Map.of());
-    region.startBackup(config);
-    startStandbys(config, STANDBYS);
-  }
 
   /** KB2522. */
   @Test
   void cutsContinueWhenAStandbyReturnsWithADroppedPromotion() {
     simulation.getNetwork().partition(region.hosts, STANDBYS);
     simulation.runFor(Duration.ofSeconds(1));
-    simulation.getHost("standby-2").losePower();
-    SimulatedDisk.Snapshot oldDisk = simulation.getHost("standby-1").getDisk().takeSnapshot();
-    promoteTimeline();
-    simulation.getHost("standby-0").losePower();
-    simulation.getHost("standby-1").rollBackDisk(oldDisk);
-    startStandbys(config, SURVIVORS);
-    SURVIVORS.forEach(this::acceptAbsence);
-    simulation.getNetwork().healAll();
-    simulation.runFor(SETTLING_DURATION);
+    dropPromotion(this::promoteTimeline);
     assertThat(countNewCuts()).as("cuts before the return").isPositive();
     countEvidence();
 
@@ -66,15 +34,7 @@ final class DroppedPromotionScenarioTest extends StandbyGroupScenario {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void droppedSwitchoverDoesNotSealProduction(boolean reachesPeers) {
-    simulation.getHost("standby-2").losePower();
-    SimulatedDisk.Snapshot oldDisk = simulation.getHost("standby-1").getDisk().takeSnapshot();
-    switchOverUnnoticed();
-    simulation.getHost("standby-0").losePower();
-    simulation.getHost("standby-1").rollBackDisk(oldDisk);
-    startStandbys(config, SURVIVORS);
-    SURVIVORS.forEach(this::acceptAbsence);
-    simulation.getNetwork().healAll();
-    simulation.runFor(SETTLING_DURATION);
+    dropPromotion(this::switchOverUnnoticed);
     assertThat(countSealedSources()).as("sealed sources before the return").isZero();
     if (!reachesPeers) {
       simulation.getNetwork().partition(List.of("standby-0"), SURVIVORS);
@@ -147,56 +107,5 @@ final class DroppedPromotionScenarioTest extends StandbyGroupScenario {
               evidenceCount += message instanceof LateEvidence ? 1 : 0;
               return List.of(message);
             });
-  }
-
-  private long countNewCuts() {
-    long startEpoch = createReport("standby-1").watermark().epoch();
-    simulation.runFor(Duration.ofSeconds(3));
-    return createReport("standby-1").watermark().epoch() - startEpoch;
-  }
-
-  private long countSealedSources() {
-    return region.sources.stream()
-        .filter(source -> region.getService(source.name).isSealed())
-        .count();
-  }
-
-  /** Commits a planned switchover, of whose end the agents learn nothing. */
-  private void switchOverUnnoticed() {
-    simulation
-        .getNetwork()
-        .setMessageFilter(
-            (_, message) -> message instanceof TimelineSealed ? List.of() : List.of(message));
-    awaitCommand(
-        platform -> {
-          DecisionSession session = new DecisionSession(platform, config);
-          SealRequester requester = session.requestSeal(1);
-          CompletableFuture<SealEvidence> evidence = new CompletableFuture<>();
-          platform
-              .loop()
-              .schedule(
-                  SETTLING_DURATION.toNanos(),
-                  () -> evidence.complete(requester.findEvidence().orElseThrow()));
-          return evidence.thenCompose(
-              seal ->
-                  session.promoteTimeline(
-                      new DecisionSession.PromotionRequest(
-                          2, new UUID(2, 2), "simulation", seal, SETTLING_DURATION)));
-        });
-    simulation.getNetwork().partition(region.hosts, STANDBYS);
-    simulation.getNetwork().setMessageFilter((_, message) -> List.of(message));
-  }
-
-  private void promoteTimeline() {
-    awaitCommand(
-        platform ->
-            new DecisionSession(platform, config)
-                .promoteTimeline(
-                    new DecisionSession.PromotionRequest(
-                        2, new UUID(2, 2), "simulation", null, SETTLING_DURATION)));
-  }
-
-  private void acceptAbsence(String name) {
-    acceptAbsence(config, name, "standby-0");
   }
 }
