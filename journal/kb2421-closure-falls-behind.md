@@ -20,6 +20,9 @@ At 2,000, a closure then has two rounds. At the peak, the backup kept up until t
 49% busy, and the leader waited for it for 67% of a closure. What that thread waited for was not profiled. So the larger limit makes falling behind less likely, and does not speed up the recovery. Its cost for
 shipping during a backlog, and for the heap, was not measured.
 
-**Not tried.** Scanning ahead while the other sources extend their markers; compressing on another thread; closing a backlog as several shorter cuts, which would keep the saved cut advancing.
+**Scanning ahead.** A source with unread writes, but without a dependency to include, used to wait while the others extended their markers, so rounds of scans and of extensions alternated. It now scans in every round
+(`ClosureRoundsTest.sourceContinuesItsScanWhileAnotherExtendsItsMarker`). That can remove the leader's wait for the shards, 28% in the run above. It was not measured on real services.
 
-**Test.** None. To repeat it, run `repro/hosts/run_host.py --rate 4000` on separate machines.
+**Not tried.** Compressing on another thread; closing a backlog as several shorter cuts, which would keep the saved cut advancing.
+
+**Test.** `ClosureScenarioTest.closuresKeepUpWithLargeWritesInRoundsOfBoundedSize` fails with rounds of 4 MiB. To repeat the case at the peak, run `repro/hosts/run_host.py --rate 4000` on separate machines.

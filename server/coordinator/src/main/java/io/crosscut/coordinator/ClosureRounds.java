@@ -198,17 +198,15 @@ final class ClosureRounds {
     routeReportedDependencies();
     boolean listsStreams =
         participants.stream().anyMatch(participant -> !participant.unownedDependencies.isEmpty());
+    // A source scans its next writes while the others include the dependencies of its last ones.
     List<Participant> next =
         participants.stream()
-            .filter(participant -> listsStreams || participant.hasUnsentDependencies())
+            .filter(
+                participant ->
+                    listsStreams
+                        || participant.hasUnsentDependencies()
+                        || !participant.getProposal().isComplete())
             .toList();
-    // Sources with only unread writes wait for a round without unsent dependencies.
-    if (next.isEmpty()) {
-      next =
-          participants.stream()
-              .filter(participant -> !participant.getProposal().isComplete())
-              .toList();
-    }
     requestExtensions(next, listsStreams);
     return next.isEmpty();
   }

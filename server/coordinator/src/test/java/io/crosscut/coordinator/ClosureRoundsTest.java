@@ -127,6 +127,24 @@ class ClosureRoundsTest {
         .containsExactly(true, false);
   }
 
+  /** KB2421. */
+  @Test
+  void sourceContinuesItsScanWhileAnotherExtendsItsMarker() {
+    Participant ledger = createParticipant("ledger", 7, DependencyToken.EMPTY);
+    Participant audit = createParticipant("audit", 9, DependencyToken.EMPTY);
+    Participant bus = createParticipant("bus", false);
+    DependencyToken row = DependencyToken.createToken(List.of(new PositionDependency(7, 0, 100)));
+    sendProposal(bus, List.of(8L), row, /* isComplete= */ false);
+    ClosureRounds rounds =
+        new ClosureRounds(
+            CLOSURE_ID, TERM, EPOCH, List.of(ledger, audit, bus), true, DeferredDependencies.NONE);
+
+    assertThat(rounds.advanceRounds()).isFalse();
+
+    assertThat(listReceivers(ExtendMarker.class)).containsExactly("ledger", "bus");
+    assertThat(((ExtendMarker) requests.getLast().message).withholdsDependencies()).isFalse();
+  }
+
   @Test
   void positionReachesOnlyTheCloneThatClaimsItsRun() {
     ClosureRounds rounds = startRoundsWithClones(2, true);
@@ -228,13 +246,21 @@ class ClosureRoundsTest {
 
   private static void sendProposal(
       Participant participant, List<Long> streamIds, DependencyToken dependencies) {
+    sendProposal(participant, streamIds, dependencies, /* isComplete= */ true);
+  }
+
+  private static void sendProposal(
+      Participant participant,
+      List<Long> streamIds,
+      DependencyToken dependencies,
+      boolean isComplete) {
     participant.member.acceptMessage(
         new MarkerProposal(
             CLOSURE_ID,
             new Marker(EPOCH, List.of()),
             streamIds,
             dependencies.encodeBytes(),
-            true,
+            isComplete,
             ClosureFindings.NONE,
             0,
             0,
