@@ -112,3 +112,7 @@ and the backlog of the cold start. A slowly rising load was not tried.
 **Wrong guess.** That decoding each distinct token once would suffice. It cut the CPU time for each record from 1.4 to 0.45 µs at 70,000 records a second on four cores, where the producers sent bursts and repeated their tokens more.
 
 **Not built.** A fetch that runs during the decoding of the last one, and decoding on other threads, or during the open epoch.
+
+## The possible regression
+
+Question: at 300,000 messages a second with short tokens, is the median age higher than at f9a7ff99, and where does the agent's source thread spend its time? The load needs more cores than the development machine has.

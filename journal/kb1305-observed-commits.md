@@ -28,3 +28,6 @@ first pauses the ledger's agent for 0.3 s, and resumes it once the bus's agent i
 
 **Cost.** A rebalance or a monitor can repeat a closure. After three restarts in a row the cut is closed, and the write counts as untracked, so that a monitor cannot stop the cuts.
 The first `position` of an unconsumed partition takes one more request. Upgrade the standbys and agents before the libraries: an earlier standby never confirms a wait with the new history.
+
+**Why the limit stays.** A commit without a token may enter only a cut whose sources all propose after it. Those proposals can have a write that depends on a later such commit, without end, and leaving that write out would raise the age.
+Only a token in the commit ends this, which the first option rules out. `ClosureScenarioTest.tracksWritesThatAlwaysFollowAnUnobservedCommit` is the expected failure.

@@ -75,9 +75,15 @@ record RestoredTopic(
     settings.putAll(topic.settings());
     // These name production's brokers.
     settings.keySet().removeIf(key -> key.endsWith(".replication.throttled.replicas"));
-    settings.computeIfPresent(
-        TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
-        (_, count) -> Integer.toString(Math.min(Integer.parseInt(count), replicationFactor)));
+    String minInSyncKey = TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG;
+    if (settings.get(minInSyncKey) instanceof String count
+        && Integer.parseInt(count) > replicationFactor
+        && !options.topicSettings().containsKey(minInSyncKey)) {
+      settings.put(minInSyncKey, Integer.toString(replicationFactor));
+      warnings.add(
+          "%s of topic %s was lowered from %s to its %d replicas"
+              .formatted(minInSyncKey, name, count, replicationFactor));
+    }
     settings.putAll(options.topicSettings());
     if (!settings.containsKey(TopicConfig.RETENTION_MS_CONFIG)) {
       settings.put(TopicConfig.RETENTION_MS_CONFIG, "-1");

@@ -1,5 +1,8 @@
 package io.crosscut.kafka.restore;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.kafka.KafkaConfig;
@@ -26,6 +29,7 @@ import org.apache.kafka.common.config.TopicConfig;
 /** Creates one topic with its records, and then gives it its settings and its groups' offsets. */
 record TopicLoader(KafkaConfig destination, Admin admin, StagedCut cut) {
   private static final int MAX_CONCURRENT_PARTITIONS = 16;
+  private static final int MAX_NAMED_COUNT = 10;
 
   /** Returns the id of the new, empty topic. */
   Uuid createTopic(RestoredTopic topic) throws IOException {
@@ -63,7 +67,44 @@ record TopicLoader(KafkaConfig destination, Admin admin, StagedCut cut) {
               "set the offsets of group " + group.getKey(),
               admin.alterConsumerGroupOffsets(group.getKey(), group.getValue()).all());
     }
-    return topic.warnings();
+    return Stream.concat(
+            topic.warnings().stream(), describeMovedOffsets(topic.name(), offsetsByGroup).stream())
+        .toList();
+  }
+
+  /** Names the groups whose offsets should have been preserved, but are outside a restored log. */
+  private Optional<String> describeMovedOffsets(
+      String topic, Map<String, Map<TopicPartition, OffsetAndMetadata>> offsetsByGroup) {
+    if (!destination.getRestoreOptions().preservesOffsets()) {
+      return Optional.empty();
+    }
+    List<String> moves = new ArrayList<>();
+    for (CutState.Partition partition : cut.getState().partitions()) {
+      if (partition.id().topic().equals(topic)) {
+        TopicPartition id = new TopicPartition(topic, partition.id().index());
+        partition
+            .offsetsByGroup()
+            .forEach(
+                (group, stored) -> {
+                  OffsetAndMetadata restored = offsetsByGroup.getOrDefault(group, Map.of()).get(id);
+                  if (restored != null && restored.offset() != stored.offset()) {
+                    moves.add(
+                        "group '%s' in %s from %d to %d"
+                            .formatted(group, id, stored.offset(), restored.offset()));
+                  }
+                });
+      }
+    }
+    return moves.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "offsets outside the restored logs of topic %s were moved into them: %s%s"
+                .formatted(
+                    topic,
+                    String.join(", ", moves.subList(0, Math.min(moves.size(), MAX_NAMED_COUNT))),
+                    moves.size() > MAX_NAMED_COUNT
+                        ? ", and %d more".formatted(moves.size() - MAX_NAMED_COUNT)
+                        : ""));
   }
 
   /** Fills {@code offsetsByGroup}, and returns the bytes of the largest partition. */

@@ -129,6 +129,31 @@ class RestoredContentTest {
   }
 
   @Test
+  void groupOffsetOutsideTheLogIsNamed() throws Exception {
+    commitOffset(production, topic, topic, 7);
+    backup.seedSource();
+
+    assertThat(backup.restoreCut(null))
+        .singleElement()
+        .asString()
+        .endsWith("group '%1$s' in %1$s-0 from 7 to 0".formatted(topic));
+  }
+
+  @Test
+  void loweredMinimumOfInSyncReplicasIsNamed() {
+    CutState state = CutState.createEmpty("cluster");
+    Map<String, String> settings = Map.of("min.insync.replicas", "2", "retention.ms", "-1");
+    state.topics().put(topic, new CutState.Topic(UUID.randomUUID(), 3, new TreeMap<>(settings)));
+
+    RestoredTopic planned =
+        RestoredTopic.planTopic(
+            state, topic, new KafkaConfig.RestoreOptions(null, 1, Map.of()), 3, Duration.ZERO);
+
+    assertThat(planned.settings()).containsEntry("min.insync.replicas", "1");
+    assertThat(planned.warnings()).singleElement().asString().contains("lowered from 2 to its 1");
+  }
+
+  @Test
   void groupThatHasResetItselfGetsNoOffset() throws Exception {
     commitOffset(production, topic, topic, 0);
     // The constructor refuses the offset, which librdkafka sends.

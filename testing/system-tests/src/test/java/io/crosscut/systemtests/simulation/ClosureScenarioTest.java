@@ -1,5 +1,6 @@
 package io.crosscut.systemtests.simulation;
 
+import io.crosscut.knownbugs.KnownBug;
 import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +56,17 @@ final class ClosureScenarioTest {
 
     assertThat(run.getSavedEpoch() - startEpoch).as("saved epochs of 40").isGreaterThan(35);
     assertThat(server.maxScanBytes).isLessThanOrEqualTo(32 << 20);
+  }
+
+  /** Each new closure has a write that depends on a still newer commit without a token. */
+  @Test
+  @KnownBug(ids = "KB1305", failure = "counts \\d+ untracked writes")
+  void tracksWritesThatAlwaysFollowAnUnobservedCommit() throws IOException {
+    run.getServers().getFirst().unobservedExtensionCount = 100;
+
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(run.finishScenario().savedEpochs().listRanges()).hasSize(1);
   }
 
   /** KB1854. */
