@@ -1,5 +1,7 @@
 package io.crosscut.kafka.broker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crosscut.kafka.cut.PartitionId;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,7 +22,7 @@ final class BatchCache {
   private static final class Entry {
     final PartitionId partition;
     final long fetchOffset;
-    final LogBatch batch;
+    LogBatch batch;
 
     Entry(PartitionId partition, long fetchOffset, LogBatch batch) {
       this.partition = partition;
@@ -34,6 +36,10 @@ final class BatchCache {
 
   private final Map<PartitionId, NavigableMap<Long, Entry>> entriesByLastOffset = new HashMap<>();
   private final SequencedSet<Entry> entriesByAge = new LinkedHashSet<>();
+
+  /** Those that still share the buffer of their response. */
+  private final SequencedSet<Entry> backlogEntries = new LinkedHashSet<>();
+
   private final long maxBytes;
   private final @Nullable BatchSpool spool;
   private long byteCount;
@@ -45,16 +51,28 @@ final class BatchCache {
 
   /** Adds the batches that a fetch at {@code fetchOffset} has returned. */
   void addBatches(PartitionId partition, long fetchOffset, List<LogBatch> batches) {
+    addBatches(partition, fetchOffset, batches, /* isBacklog= */ false);
+  }
+
+  /**
+   * With {@code isBacklog}, more than the heap's limit follows these batches, so they move to the
+   * spool before the next fetch. The collector would otherwise copy each into its old generation.
+   */
+  void addBatches(
+      PartitionId partition, long fetchOffset, List<LogBatch> batches, boolean isBacklog) {
+    boolean movesToSpool = isBacklog && spool != null && !partition.isOffsetsLog();
     long offset = fetchOffset;
     for (LogBatch batch : batches) {
       Entry entry =
           new Entry(
-              partition, Math.min(offset, batch.header().baseOffset()), batch.detachFromBuffer());
+              partition,
+              Math.min(offset, batch.header().baseOffset()),
+              movesToSpool ? batch : batch.detachFromBuffer());
       Entry replaced = getEntries(partition).put(batch.header().lastOffset(), entry);
       if (replaced != null) {
         forgetEntry(replaced);
       }
-      entriesByAge.add(entry);
+      (movesToSpool ? backlogEntries : entriesByAge).add(entry);
       byteCount += batch.bytes().remaining() + ENTRY_OVERHEAD_BYTES;
       offset = batch.header().nextOffset();
     }
@@ -71,14 +89,27 @@ final class BatchCache {
 
   /** Call it before a fetch, so that the fetched batches stay until they have been read. */
   void evictOldest() {
+    while (!backlogEntries.isEmpty()) {
+      Entry entry = backlogEntries.removeFirst();
+      if (requireNonNull(spool).addBatch(entry.partition, entry.fetchOffset, entry.batch)) {
+        getEntries(entry.partition).remove(entry.batch.header().lastOffset());
+        forgetEntry(entry);
+      } else {
+        entry.batch = entry.batch.detachFromBuffer();
+        entriesByAge.add(entry);
+      }
+    }
     while (byteCount > maxBytes) {
       Entry entry = entriesByAge.getFirst();
       getEntries(entry.partition).remove(entry.batch.header().lastOffset());
       forgetEntry(entry);
       // Only the closures read an offsets log, and they read its newest batches.
       if (spool != null && !entry.partition.isOffsetsLog()) {
-        spool.addBatch(entry.partition, entry.fetchOffset, entry.batch);
+        var _ = spool.addBatch(entry.partition, entry.fetchOffset, entry.batch);
       }
+    }
+    if (spool != null) {
+      spool.finishWrites();
     }
   }
 
@@ -100,6 +131,7 @@ final class BatchCache {
 
   private void forgetEntry(Entry entry) {
     entriesByAge.remove(entry);
+    backlogEntries.remove(entry);
     byteCount -= entry.batch.bytes().remaining() + ENTRY_OVERHEAD_BYTES;
   }
 

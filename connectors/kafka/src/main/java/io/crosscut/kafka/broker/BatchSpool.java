@@ -31,6 +31,9 @@ public final class BatchSpool {
   /** The unit of allocation. The heap has at most one {@link Extent} for each. */
   private static final int BLOCK_BYTES = 256 << 10;
 
+  /** Most batches are a few kilobytes, so one system call writes or reads several. */
+  private static final int BUFFER_BYTES = 32 << 10;
+
   private static final long MAX_FILE_BYTES = 32L << 30;
 
   /** The file takes at most this part of the free space, because a broker can share the disk. */
@@ -55,10 +58,10 @@ public final class BatchSpool {
     int writtenBytes;
     long endOffset;
 
-    /** The position and the start offset of the batch that was read last. */
-    int lastReadPosition;
+    /** The position and the start offset of the batch after the one that was read last. */
+    int nextReadPosition;
 
-    long lastReadOffset;
+    long nextReadOffset;
 
     Extent(long id, int firstBlock, int blockCount) {
       this.id = id;
@@ -75,6 +78,17 @@ public final class BatchSpool {
   private final Path path;
   private final Map<PartitionId, NavigableMap<Long, Extent>> extentsByStartOffset = new HashMap<>();
   private final BitSet usedBlocks = new BitSet();
+
+  /** The bytes that belong at {@link #unwrittenPosition} of the file. */
+  private final ByteBuffer unwritten = ByteBuffer.allocate(BUFFER_BYTES);
+
+  private long unwrittenPosition;
+
+  /** The bytes from {@link #readPosition} of {@link #readExtent}. Returned batches share them. */
+  private ByteBuffer readBuffer = ByteBuffer.allocate(0);
+
+  private @Nullable Extent readExtent;
+  private int readPosition;
   private @Nullable DiskFile file;
   private long fileBytes;
   private long nextExtentId;
@@ -85,16 +99,19 @@ public final class BatchSpool {
     this.path = path;
   }
 
-  /** The log has no record from {@code startOffset} to the start of {@code batch}. */
-  void addBatch(PartitionId partition, long startOffset, LogBatch batch) {
+  /**
+   * Returns whether it has taken {@code batch}. The log has no record from {@code startOffset} to
+   * the start of that batch.
+   */
+  boolean addBatch(PartitionId partition, long startOffset, LogBatch batch) {
     if (System.nanoTime() - pausedUntilNanos < 0) {
-      return;
+      return false;
     }
     try {
       Map.Entry<Long, Extent> floor = getExtents(partition).floorEntry(startOffset);
       Extent extent = floor == null ? null : floor.getValue();
       if (extent != null && extent.endOffset > startOffset) {
-        return;
+        return false;
       }
       int recordBytes = HEADER_BYTES + batch.bytes().remaining();
       if (extent == null
@@ -102,11 +119,22 @@ public final class BatchSpool {
           || extent.blockCount * BLOCK_BYTES - extent.writtenBytes < recordBytes) {
         extent = allocateExtent(recordBytes);
         if (extent == null) {
-          return;
+          return false;
         }
         getExtents(partition).put(startOffset, extent);
       }
       appendRecord(extent, startOffset, batch);
+      return true;
+    } catch (IOException e) {
+      handleFailure(e);
+      return false;
+    }
+  }
+
+  /** Call it after a series of {@link #addBatch}, before any other method. */
+  void finishWrites() {
+    try {
+      flushBytes();
     } catch (IOException e) {
       handleFailure(e);
     }
@@ -144,6 +172,8 @@ public final class BatchSpool {
   void discardAllBatches() {
     extentsByStartOffset.clear();
     usedBlocks.clear();
+    unwritten.clear();
+    readExtent = null;
     fileBytes = 0;
     if (file != null) {
       try {
@@ -192,33 +222,70 @@ public final class BatchSpool {
             .putLong(END_OFFSET_INDEX, batch.header().nextOffset());
     header.putInt(CHECKSUM_INDEX, computeChecksum(extent, header, batch.bytes()));
     long position = extent.toFilePosition(extent.writtenBytes);
-    requireNonNull(file).write(header, position);
-    requireNonNull(file).write(batch.bytes().duplicate(), position + HEADER_BYTES);
+    writeBytes(header, position);
+    writeBytes(batch.bytes().duplicate(), position + HEADER_BYTES);
     extent.writtenBytes += HEADER_BYTES + batch.bytes().remaining();
     extent.endOffset = batch.header().nextOffset();
   }
 
+  private void writeBytes(ByteBuffer bytes, long position) throws IOException {
+    if (position != unwrittenPosition + unwritten.position()
+        || bytes.remaining() > unwritten.remaining()) {
+      flushBytes();
+      unwrittenPosition = position;
+    }
+    if (bytes.remaining() > unwritten.remaining()) {
+      requireNonNull(file).write(bytes, position);
+    } else {
+      unwritten.put(bytes);
+    }
+  }
+
+  private void flushBytes() throws IOException {
+    if (unwritten.position() > 0) {
+      requireNonNull(file).write(unwritten.flip(), unwrittenPosition);
+      unwritten.clear();
+    }
+  }
+
+  /** The written bytes of an extent never change. */
+  private ByteBuffer readBytes(Extent extent, int position, int length) throws IOException {
+    if (length > extent.writtenBytes - position) {
+      throw new CorruptDataException("a batch exceeds the written part of its extent");
+    }
+    if (extent != readExtent
+        || position < readPosition
+        || position + length > readPosition + readBuffer.capacity()) {
+      readBuffer =
+          ByteBuffer.allocate(
+              Math.max(length, Math.min(BUFFER_BYTES, extent.writtenBytes - position)));
+      requireNonNull(file).read(readBuffer, extent.toFilePosition(position));
+      readBuffer.clear();
+      readExtent = extent;
+      readPosition = position;
+    }
+    return readBuffer.slice(position - readPosition, length);
+  }
+
   private LogBatch readBatch(Extent extent, long offset) throws IOException {
-    int position = extent.lastReadOffset <= offset ? extent.lastReadPosition : 0;
+    int position = extent.nextReadOffset <= offset ? extent.nextReadPosition : 0;
     ByteBuffer header = readHeader(extent, position);
     while (header.getLong(END_OFFSET_INDEX) <= offset) {
       position += HEADER_BYTES + header.getInt(0);
       header = readHeader(extent, position);
     }
-    ByteBuffer bytes = ByteBuffer.allocate(header.getInt(0));
-    requireNonNull(file).read(bytes, extent.toFilePosition(position + HEADER_BYTES));
-    if (header.getInt(CHECKSUM_INDEX) != computeChecksum(extent, header, bytes.clear())
+    ByteBuffer bytes = readBytes(extent, position + HEADER_BYTES, header.getInt(0));
+    if (header.getInt(CHECKSUM_INDEX) != computeChecksum(extent, header, bytes)
         || header.getLong(START_OFFSET_INDEX) > offset) {
       throw new CorruptDataException("the batch at offset " + offset + " is damaged");
     }
-    extent.lastReadPosition = position;
-    extent.lastReadOffset = header.getLong(START_OFFSET_INDEX);
+    extent.nextReadPosition = position + HEADER_BYTES + bytes.remaining();
+    extent.nextReadOffset = header.getLong(END_OFFSET_INDEX);
     return LogBatch.parseBatches(bytes).getFirst();
   }
 
   private ByteBuffer readHeader(Extent extent, int position) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    requireNonNull(file).read(header, extent.toFilePosition(position));
+    ByteBuffer header = readBytes(extent, position, HEADER_BYTES);
     int length = header.getInt(0);
     if (length <= 0 || length > extent.writtenBytes - position - HEADER_BYTES) {
       throw new CorruptDataException("a batch has the impossible length " + length);

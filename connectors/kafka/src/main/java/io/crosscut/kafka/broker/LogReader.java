@@ -223,6 +223,7 @@ public final class LogReader implements Closeable {
     for (LogScan scan : scans) {
       leaderIds.add(layout.getLeader(scan.getPartition()).brokerId());
     }
+    boolean isBacklog = estimateUnreadBytes(scans) > cacheBytes;
     int responseBytes = Math.max(1, maxBytes / Math.max(1, leaderIds.size()));
     for (LogScan scan : scans) {
       PartitionId partition = scan.getPartition();
@@ -255,7 +256,7 @@ public final class LogReader implements Closeable {
         Map<Integer, LogScan> topicScans = requireNonNull(scansByTopicId.get(topic.topicId()));
         for (PartitionData answer : topic.partitions()) {
           LogScan scan = requireNonNull(topicScans.get(answer.partitionIndex()));
-          canAdvance |= acceptAnswer(scan, answer);
+          canAdvance |= acceptAnswer(scan, answer, isBacklog);
           if (answer.errorCode() == Errors.NONE.code()) {
             bounds.logStarts.put(scan.getPartition(), answer.logStartOffset());
             bounds.highWatermarks.put(scan.getPartition(), answer.highWatermark());
@@ -264,6 +265,18 @@ public final class LogReader implements Closeable {
       }
     }
     return canAdvance;
+  }
+
+  /** Omits the scans without an end, and the partitions that were never fetched. */
+  private double estimateUnreadBytes(List<LogScan> scans) {
+    double byteCount = 0;
+    for (LogScan scan : scans) {
+      FetchedSizes sizes = sizesByPartition.get(scan.getPartition());
+      if (sizes != null && scan.hasEnd()) {
+        byteCount += scan.countUnreadOffsets() * sizes.bytesPerOffset;
+      }
+    }
+    return byteCount;
   }
 
   /**
@@ -317,7 +330,8 @@ public final class LogReader implements Closeable {
     return answered;
   }
 
-  private boolean acceptAnswer(LogScan scan, PartitionData answer) throws IOException {
+  private boolean acceptAnswer(LogScan scan, PartitionData answer, boolean isBacklog)
+      throws IOException {
     PartitionId partition = scan.getPartition();
     long fetchOffset = scan.getPrefix().endOffset();
     if (answer.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
@@ -352,7 +366,7 @@ public final class LogReader implements Closeable {
     if (batches.stream().anyMatch(batch -> batch.header().magic() < RecordBatch.MAGIC_VALUE_V2)) {
       throw new IOException(partition + " has records in a format that precedes Kafka 0.11");
     }
-    cache.addBatches(partition, fetchOffset, batches);
+    cache.addBatches(partition, fetchOffset, batches, isBacklog);
     if (!batches.isEmpty()) {
       IntSummaryStatistics sizes =
           batches.stream().mapToInt(batch -> batch.bytes().remaining()).summaryStatistics();

@@ -49,6 +49,10 @@ public final class LogScan {
     return prefix;
   }
 
+  boolean hasEnd() {
+    return endOffset != Long.MAX_VALUE;
+  }
+
   long countUnreadOffsets() {
     return Math.max(0, endOffset - prefix.endOffset());
   }

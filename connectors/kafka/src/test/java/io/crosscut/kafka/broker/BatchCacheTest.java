@@ -33,6 +33,7 @@ class BatchCacheTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private long freeBytes = 1L << 40;
   private DiskFile spoolFile;
+  private BatchSpool spool;
   private BatchCache cache;
 
   @BeforeEach
@@ -50,7 +51,8 @@ class BatchCacheTest {
             return spoolFile;
           }
         };
-    cache = new BatchCache(0, new BatchSpool(disk, directory.resolve("scratch")));
+    spool = new BatchSpool(disk, directory.resolve("scratch"));
+    cache = new BatchCache(0, spool);
   }
 
   @AfterEach
@@ -95,6 +97,30 @@ class BatchCacheTest {
         logs.stream().flatMap(List::stream).mapToLong(batch -> batch.bytes().remaining()).sum();
     assertThat(spoolFile.getSize()).isLessThan(totalBytes / 2);
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void backlogLeavesTheHeapBeforeTheNextFetchUnlessTheSpoolIsFull() {
+    cache = new BatchCache(1 << 30, spool);
+    List<LogBatch> batches =
+        LongStream.range(0, 500).mapToObj(offset -> createBatch(offset, 1000)).toList();
+    LogBatch refused = createBatch(500, 500_000);
+    ByteBuffer response = ByteBuffer.allocate(1 << 20).put(refused.bytes().duplicate()).flip();
+
+    cache.addBatches(PARTITION, 0, batches, /* isBacklog= */ true);
+    cache.evictOldest();
+    freeBytes = 5 << 20;
+    cache.addBatches(PARTITION, 500, LogBatch.parseBatches(response), /* isBacklog= */ true);
+    cache.evictOldest();
+
+    for (LogBatch batch : batches) {
+      LogBatch spooled = cache.findBatch(PARTITION, batch.header().baseOffset());
+      assertThat(spooled).isNotSameAs(batch).extracting(LogBatch::bytes).isEqualTo(batch.bytes());
+    }
+    cache.discardSpool();
+    assertThat(cache.findBatch(PARTITION, 0)).isNull();
+    assertThat(cache.findBatch(PARTITION, 500).bytes().array())
+        .hasSize(refused.bytes().remaining());
   }
 
   @Test
