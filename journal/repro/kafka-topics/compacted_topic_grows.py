@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Overwrites 1,000 keys of a compacted topic for two minutes, under a retention of 5 s (KB1025).
+"""Overwrites 1,000 keys of a compacted topic until a copy has replaced most of its history, under a retention of 5 s (KB1025).
 
-The newest cut must then have little more than production, with the same last value of each key, and no seeding may occur.
+The newest cut must then have under half of that history, with the same last value of each key, and no seeding may occur.
 """
 
 import os
+import re
 import subprocess
 import sys
 import time
@@ -26,15 +27,19 @@ def find_violations(environment: Environment) -> list[str]:
     client.call("open_producer", name="plain", cluster=production)
     client.call("open_producer", name="transactional", cluster=production, settings={"transactional.id": "payer"})
     client.call("send", name="plain", topic="balances", key="constant-%d", value="%d", count=1000, padding_bytes=10_000)
-    written_count, end_time = 0, time.monotonic() + 120
-    while time.monotonic() < end_time:
+    written_count, end_time = 0, time.monotonic() + 300
+
+    def get_replaced_offset() -> int:
+        return max(map(int, re.findall(r"below offset (\d+)", environment.read_log("agent-bus"))), default=0)
+
+    while time.monotonic() < end_time and get_replaced_offset() <= 0.7 * written_count:
         written_count = client.call("send", name="plain", topic="balances", key="key-%d", value=f"{written_count}-%d", count=1000, padding_bytes=3000)
         for command in ("commit_transaction", "abort_transaction"):
             client.call("begin_transaction", name="transactional")
             client.call("send", name="transactional", topic="balances", key="key-1%d", value=f"{written_count}-{command}", count=10)
             client.call(command, name="transactional")
         client.call("send", name="plain", topic="balances", key="key-2%d", value=None, count=5)
-        time.sleep(0.3 if end_time - time.monotonic() > 70 else 5)
+        time.sleep(0.3)
         log(f"offset {written_count}, age {backup.get_status()['age_ms']} ms, " + subprocess.check_output(["du", "-sm", backup.directory / "data/standby-0"], text=True).split()[0] + " MB")
     epoch = backup.wait_for_new_epoch()
     backup.run_checked("cuts", "hold", epoch)

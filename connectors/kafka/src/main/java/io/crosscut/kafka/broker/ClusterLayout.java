@@ -140,8 +140,8 @@ public record ClusterLayout(
     Set<Node> brokers = new HashSet<>();
     for (Topic topic : topics.values()) {
       for (Leader leader : topic.leaders.values()) {
-        if (2 * leader.inSyncIds.size() <= leader.replicaCount
-            && brokersById.get(leader.brokerId) instanceof Node broker) {
+        Node broker = brokersById.get(leader.brokerId);
+        if (broker != null && 2 * leader.inSyncIds.size() <= leader.replicaCount) {
           brokers.add(broker);
         }
       }

@@ -39,10 +39,12 @@ public final class CutRecords {
     for (Map.Entry<Integer, CompactedPrefixes.Prefix> entry : start.prefixesByStream().entrySet()) {
       deleteDroppedParts(sink, entry.getKey(), entry.getValue(), end);
     }
-    if (start.next() instanceof CompactedPrefixes.Next previous) {
+    CompactedPrefixes.Next previous = start.next();
+    if (previous != null) {
       deleteDroppedParts(sink, previous.streamIndex(), previous.prefix(), end);
     }
-    if (end.next() instanceof CompactedPrefixes.Next next && !next.equals(start.next())) {
+    CompactedPrefixes.Next next = end.next();
+    if (next != null && !next.equals(previous)) {
       record.clear();
       mutations.putBlob(next.prefix().encodeKey(next.prefix().partCount() - 1), next.getLastPart());
       sendRecord(sink, next.streamIndex());

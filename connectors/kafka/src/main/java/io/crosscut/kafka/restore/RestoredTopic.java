@@ -76,7 +76,8 @@ record RestoredTopic(
     // These name production's brokers.
     settings.keySet().removeIf(key -> key.endsWith(".replication.throttled.replicas"));
     String minInSyncKey = TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG;
-    if (settings.get(minInSyncKey) instanceof String count
+    String count = settings.get(minInSyncKey);
+    if (count != null
         && Integer.parseInt(count) > replicationFactor
         && !options.topicSettings().containsKey(minInSyncKey)) {
       settings.put(minInSyncKey, Integer.toString(replicationFactor));

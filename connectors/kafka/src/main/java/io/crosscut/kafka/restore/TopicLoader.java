@@ -1,8 +1,5 @@
 package io.crosscut.kafka.restore;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.crosscut.kafka.KafkaConfig;
@@ -11,14 +8,17 @@ import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.restore.PartitionLoader.LoadedPartition;
 import io.crosscut.platform.Futures;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;

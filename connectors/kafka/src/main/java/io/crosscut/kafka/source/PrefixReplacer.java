@@ -133,9 +133,11 @@ final class PrefixReplacer {
   List<Upload> listUploads() {
     if (attempt != null
         && partsByBlobId.values().stream().mapToLong(held -> held.part.blob().size()).sum()
-            < MAX_HELD_BYTES
-        && attempt.copy.pollPart() instanceof PrefixCopy.Part part) {
-      partsByBlobId.put(part.blob().id(), new HeldPart(part));
+            < MAX_HELD_BYTES) {
+      PrefixCopy.Part part = attempt.copy.pollPart();
+      if (part != null) {
+        partsByBlobId.put(part.blob().id(), new HeldPart(part));
+      }
     }
     return partsByBlobId.values().stream()
         .filter(held -> !held.isStored && held.lastEpoch == Long.MAX_VALUE)
@@ -144,7 +146,8 @@ final class PrefixReplacer {
   }
 
   void recordStoredUpload(UUID blobId) {
-    if (partsByBlobId.get(blobId) instanceof HeldPart held) {
+    HeldPart held = partsByBlobId.get(blobId);
+    if (held != null) {
       held.isStored = true;
     }
   }

@@ -1,9 +1,9 @@
 package io.crosscut.systemtests.simulation;
 
-import io.crosscut.knownbugs.KnownBug;
 import static io.crosscut.simulation.SimulatedClusters.COORDINATORS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.protocol.message.ClosureProtocol.MarkersClosed;
 import io.crosscut.protocol.message.ClosureProtocol.ProposeMarker;
 import io.crosscut.simulation.Simulation;
