@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.connector.source.SourceDivergedException;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.s3.bucket.VersionListing;
 import io.crosscut.s3.log.MarkerLog;
 import io.crosscut.s3.log.MarkerNode;
 import io.crosscut.s3.log.MarkerNode.Link;
@@ -139,6 +140,32 @@ class RequestCountTest {
     assertThat(relay.countRequests(line -> line.contains("versions"))).isEqualTo(1);
     long otherReplyBytes = 500 * relay.countRequests(line -> !line.contains("versions"));
     assertThat((relay.getReplyBytes() - otherReplyBytes) / KEYS.size()).isLessThan(200);
+  }
+
+  /** KB2763. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 150})
+  void readOfVersionsThatTheCutHasAddsNoUntrackedWriteAfterATakeover(int versionCount)
+      throws Exception {
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    List<ItemDependency> items =
+        IntStream.range(0, versionCount).parallel().mapToObj(n -> putKey("key-" + n)).toList();
+    journalWrites(items);
+    backup.cutJournal();
+    List<String> itemIds =
+        new VersionListing(backup.source.getConnection().bucket(), null, 1000)
+            .readPage().stream().map(version -> version.toReference().formatItemId()).toList();
+    backup.source.close();
+    bucket.publishRecord(
+        new JournalEntry(JournalEntry.Kind.READ, DependencyToken.EMPTY, itemIds).encodeEntry());
+    backup.source = bucket.openSource();
+
+    var _ = backup.source.prepareProposal(backup.marker);
+    backup.cutJournal();
+
+    assertThat(backup.untrackedCount).isZero();
+    assertThat(backup.missing).isEmpty();
+    assertThat(backup.recordCount).isLessThanOrEqualTo(64);
   }
 
   /** KB1854. */

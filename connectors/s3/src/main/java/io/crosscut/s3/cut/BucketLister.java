@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +48,7 @@ final class BucketLister implements AutoCloseable {
   private final BlockingQueue<Event> events = new ArrayBlockingQueue<>(MAX_QUEUED_EVENT_COUNT);
   private final Semaphore passRequests = new Semaphore(0);
   private final Semaphore passCommits = new Semaphore(0);
+  private final CountDownLatch firstEpoch = new CountDownLatch(1);
   private final AtomicLong startedPassCount = new AtomicLong();
   private final Thread thread;
   private volatile long endedEpoch;
@@ -62,13 +64,12 @@ final class BucketLister implements AutoCloseable {
       VersionIndex index,
       UnversionedWrites unversionedWrites,
       Link start,
-      Listing listing,
-      long epoch) {
+      Listing listing) {
     this.unversionedWrites = unversionedWrites;
     this.connection = connection;
     this.index = index;
     hiddenVersions = new HiddenVersions(connection.bucket(), index);
-    endedEpoch = epoch;
+    index.startLoading();
     thread =
         Thread.ofPlatform()
             .name("s3-lister-" + connection.config().name())
@@ -76,9 +77,13 @@ final class BucketLister implements AutoCloseable {
             .start(() -> runPasses(start, listing));
   }
 
-  /** Records that epoch {@code epoch + 1} has opened, and so precedes every later pass. */
+  /**
+   * Records that epoch {@code epoch + 1} has opened, and so precedes every later pass. The first
+   * pass waits for this.
+   */
   void recordEndedEpoch(long epoch) {
     endedEpoch = epoch;
+    firstEpoch.countDown();
   }
 
   /**
@@ -135,6 +140,8 @@ final class BucketLister implements AutoCloseable {
   private void runPasses(Link start, Listing startListing) {
     try {
       repeatUntilSuccess(() -> loadRecentVersions(start));
+      index.recordLoaded(Long.MIN_VALUE);
+      firstEpoch.await();
       Listing listing = startListing;
       while (true) {
         PassCompleted pass;
@@ -168,6 +175,7 @@ final class BucketLister implements AutoCloseable {
       for (Link link = start; link != null; ) {
         MarkerNode node = connection.markers().readNode(link);
         node.entries().forEach(entry -> index.addVersion(entry.version()));
+        index.recordLoaded(node.progress().maxSecond());
         link = index.isListed(node.progress().maxSecond()) ? null : node.parent();
       }
       return true;

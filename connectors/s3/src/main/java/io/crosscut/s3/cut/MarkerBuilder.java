@@ -282,12 +282,18 @@ public final class MarkerBuilder implements AutoCloseable {
   }
 
   private BucketLister startLister(long epoch) {
+    BucketLister activeLister = createLister();
+    activeLister.recordEndedEpoch(epoch);
+    return activeLister;
+  }
+
+  /** Its thread first loads the index, which every draft needs. */
+  private BucketLister createLister() {
     if (lister == null) {
       lister =
           new BucketLister(
-              connection, versionIndex, unversionedWrites, getTip(), progress.listing(), epoch);
+              connection, versionIndex, unversionedWrites, getTip(), progress.listing());
     }
-    lister.recordEndedEpoch(epoch);
     return lister;
   }
 
@@ -353,6 +359,7 @@ public final class MarkerBuilder implements AutoCloseable {
   }
 
   private MarkerDraft createDraft() {
+    var _ = createLister();
     return new MarkerDraft(
         connection.names(), versionIndex, hiddenKeys, unversionedWrites, startPrefetcher());
   }

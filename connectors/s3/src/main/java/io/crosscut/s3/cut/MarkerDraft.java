@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class MarkerDraft {
   private static final int MAX_KEY_BYTES = 1024;
 
+  /** After a takeover, adding this many versions again is faster than waiting for the index. */
+  private static final int MAX_UNCERTAIN_COUNT = 64;
+
   private record VersionName(String key, String versionId) {}
 
   private record Requirement(
@@ -124,6 +127,16 @@ final class MarkerDraft {
     normalizesKeys =
         requirements.stream().anyMatch(required -> required.reference().key().startsWith("/"))
             && VersionListing.findFirstVersion(bucket, "/").isEmpty();
+    long[] seconds =
+        requirements.stream()
+            .map(Requirement::reference)
+            .mapToLong(VersionReference::modifiedSecond)
+            .filter(second -> !versionIndex.isListed(second) && versionIndex.mayInclude(second))
+            .sorted()
+            .toArray();
+    if (seconds.length > MAX_UNCERTAIN_COUNT) {
+      versionIndex.awaitLoaded(seconds[MAX_UNCERTAIN_COUNT]);
+    }
     Set<String> unversionedKeys = new HashSet<>();
     for (Requirement required : requirements) {
       VersionReference reference = convertToStoredKey(required.reference());
@@ -328,6 +341,11 @@ final class MarkerDraft {
                     .filter(DependencyToken::isComplete)
                     .isEmpty());
     Set<ObjectVersion> tokenlessVersions = findTokenlessVersions(bucket, metadataTokens, tail);
+    // After a takeover, an earlier marker can have the version, and its entry or its count.
+    for (ObjectVersion version : tokenlessVersions) {
+      versionIndex.awaitLoaded(version.modifiedSecond());
+    }
+    tokenlessVersions.removeIf(versionIndex::containsVersion);
     // The client of such a version's intent has failed, or is slow.
     Set<ObjectVersion> intendedVersions =
         Set.copyOf(tail.awaitResults(List.copyOf(tokenlessVersions)));
@@ -367,7 +385,7 @@ final class MarkerDraft {
     return IntStream.range(0, unjournaled.size())
         .filter(tokenlessFlags::get)
         .mapToObj(index -> unjournaled.get(index).getKey())
-        .collect(Collectors.toSet());
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   private void addToken(DependencyToken token) {

@@ -10,6 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
@@ -39,6 +42,9 @@ public final class VersionIndex {
   private static final int MAX_NESTED_COUNT = 50_000;
   private static final int MAX_RECENT_COUNT = 90_000;
 
+  /** Well below the time after which a candidate replaces a writer that ships nothing. */
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(5);
+
   /** The sorted fingerprints of each second's objects. An array is never modified. */
   private final NavigableMap<Long, long[]> fingerprintsBySecond = new TreeMap<>();
 
@@ -58,6 +64,11 @@ public final class VersionIndex {
   private long objectCount;
   private long listedSecond;
   private long uncertainSecond;
+
+  /** The cache has the versions after this second that the marker topic names. */
+  private long unloadedSecond = Long.MIN_VALUE;
+
+  private long loadDeadlineNanos;
 
   public VersionIndex(long listedSecond, long uncertainSecond) {
     this(listedSecond, uncertainSecond, MAX_VERSION_COUNT);
@@ -123,6 +134,30 @@ public final class VersionIndex {
   /** Allows one second, because a server may round differently in headers and in listings. */
   synchronized boolean mayInclude(long modifiedSecond) {
     return modifiedSecond <= uncertainSecond + 1;
+  }
+
+  /** Precedes the additions from the marker topic, which start with the newest node. */
+  synchronized void startLoading() {
+    unloadedSecond = uncertainSecond;
+    loadDeadlineNanos = System.nanoTime() + LOAD_TIMEOUT.toNanos();
+  }
+
+  /** No version after {@code second} remains to be loaded. */
+  synchronized void recordLoaded(long second) {
+    unloadedSecond = Math.min(unloadedSecond, second);
+    notifyAll();
+  }
+
+  /** Waits until the versions of {@code modifiedSecond} are loaded, or the loading is overdue. */
+  synchronized void awaitLoaded(long modifiedSecond) throws InterruptedIOException {
+    try {
+      while (modifiedSecond - 1 <= unloadedSecond && loadDeadlineNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, loadDeadlineNanos - System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while reading the marker topic");
+    }
   }
 
   synchronized void advanceListedSecond(long second) {
