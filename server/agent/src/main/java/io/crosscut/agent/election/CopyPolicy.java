@@ -65,7 +65,10 @@ final class CopyPolicy {
     hasBeenWriter &= !isOutdated;
     // A rebuild is outdated too, and so would never outrank the former host's diverged agent.
     boolean isReplacedByRebuild =
-        !isRebuilt && witnesses.listRunningCompetitors().anyMatch(Candidate::isRebuilt);
+        !isRebuilt
+            && witnesses
+                .listRunningCompetitors()
+                .anyMatch(other -> other.isRebuilt() && !other.location().equals(process.location));
     isRefused |= isOutdated && (ranConcurrentlyWithWriter || isReplacedByRebuild);
     return new Eligibility(selectPriority(isOutdated), !takeover.isPending());
   }
