@@ -36,6 +36,7 @@ public final class RecordedLoad {
   final String name;
   final SplittableRandom random;
   final Deque<String> ownKeys = new ArrayDeque<>();
+  final Deque<String> ownStateKeys = new ArrayDeque<>();
   Producer<String, byte[]> transactional;
   Consumer<String, byte[]> consumer;
   TopicPartition consumedPartition;
@@ -130,7 +131,7 @@ public final class RecordedLoad {
   }
 
   byte[] createPayload(String id, String kind) {
-    int size = random.nextInt(1000) < getInt("large_per_mille") ? getInt("large_" + kind + "_bytes") : getInt(kind + "_bytes");
+    int size = !kind.equals("state") && random.nextInt(1000) < getInt("large_per_mille") ? getInt("large_" + kind + "_bytes") : getInt(kind + "_bytes");
     return ServerTool.createPayload(id, size / 2 + random.nextInt(size / 2), getInt("random_percent"), random);
   }
 
@@ -138,6 +139,7 @@ public final class RecordedLoad {
     switch (kind) {
       case "insert", "rollback", "select" -> sendSql(id, kind);
       case "send" -> sendMessages(producer, id, getInt("message_count"));
+      case "update", "create", "tombstone" -> sendState(producer, id, kind);
       case "commit", "abort" -> {
         try {
           if (transactional == null) {
@@ -145,7 +147,11 @@ public final class RecordedLoad {
             transactional.initTransactions();
           }
           transactional.beginTransaction();
-          sendMessages(transactional, id, getInt("transaction_message_count"));
+          if (getInt("compacted_partition_count") > 0 && random.nextBoolean()) {
+            sendState(transactional, id, "update");
+          } else {
+            sendMessages(transactional, id, getInt("transaction_message_count"));
+          }
           if (kind.equals("commit")) {
             transactional.commitTransaction();
           } else {
@@ -197,6 +203,22 @@ public final class RecordedLoad {
     }
     for (Future<RecordMetadata> reply : replies) {
       reply.get();
+    }
+  }
+
+  /** The history treats a key of the compacted topic like an object. */
+  void sendState(Producer<String, byte[]> sender, String id, String kind) throws Exception {
+    String key = switch (kind) {
+      case "update" -> "state/" + selectSkewed(getInt("hot_key_count"));
+      case "create" -> "state/" + id;
+      default -> ownStateKeys.pollFirst();
+    };
+    if (key != null) {
+      write = (kind.equals("tombstone") ? "delete:" : "object:") + key;
+      sender.send(new ProducerRecord<>("state", key, kind.equals("tombstone") ? null : createPayload(id, "state"))).get();
+    }
+    if (kind.equals("create")) {
+      ownStateKeys.add(key);
     }
   }
 

@@ -66,6 +66,7 @@ public final class ServerTool {
     String bucket = settings.get("bucket").asString();
     Map<String, Object> kafkaSettings = new HashMap<>(Map.of("bootstrap.servers", settings.get("kafka").asString()));
     int partitionCount = settings.get("partition_count").asInt();
+    int compactedCount = settings.get("compacted_partition_count").asInt();
     S3Client s3 = createS3Builder(settings).build();
     switch (arguments[0]) {
       case "create-bucket" -> {
@@ -81,6 +82,10 @@ public final class ServerTool {
         admin.createTopics(Stream.of(TOPIC, "crosscut-commit-tokens", "crosscut-s3-journal-objects", "crosscut-s3-markers-objects")
             .map(topic -> new NewTopic(topic, topic.equals(TOPIC) ? partitionCount : 1, brokerCount)
                 .configs(topic.equals(TOPIC) ? Map.of("max.message.bytes", "8100000") : Map.of())).toList()).all().get();
+        if (compactedCount > 0) {
+          admin.createTopics(List.of(new NewTopic("state", compactedCount, brokerCount).configs(Map.of("cleanup.policy", "compact", "segment.ms", "3000",
+              "min.cleanable.dirty.ratio", "0.01", "min.compaction.lag.ms", "20000", "delete.retention.ms", "30000")))).all().get();
+        }
       }
       case "scan-s3" -> {
         try (ExecutorService executor = Executors.newFixedThreadPool(8)) {
@@ -115,12 +120,21 @@ public final class ServerTool {
         }
         kafkaSettings.putAll(Map.of("max.poll.records", 20_000, "auto.offset.reset", "earliest"));
         Consumer<String, byte[]> consumer = new KafkaConsumer<>(kafkaSettings, new StringDeserializer(), new ByteArrayDeserializer());
-        List<TopicPartition> partitions = IntStream.range(0, partitionCount).mapToObj(index -> new TopicPartition(TOPIC, index)).toList();
+        List<TopicPartition> partitions = IntStream.range(0, partitionCount + compactedCount)
+            .mapToObj(index -> index < partitionCount ? new TopicPartition(TOPIC, index) : new TopicPartition("state", index - partitionCount)).toList();
+        Map<String, String> writersByKey = new HashMap<>();
         consumer.assign(partitions);
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
         while (partitions.stream().anyMatch(partition -> consumer.position(partition) < endOffsets.get(partition))) {
-          consumer.poll(Duration.ofSeconds(1)).forEach(record -> printPart(record.key(), record.value()));
+          for (ConsumerRecord<String, byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
+            if (record.topic().equals(TOPIC)) {
+              printPart(record.key(), record.value());
+            } else {
+              writersByKey.compute(record.key(), (_, _) -> record.value() == null ? null : readWriter(record.value()));
+            }
+          }
         }
+        writersByKey.forEach((key, writer) -> OUTPUT.println("object " + key + " " + writer));
       }
       case "create-groups" -> {
         Admin admin = Admin.create(kafkaSettings);

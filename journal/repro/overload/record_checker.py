@@ -86,7 +86,7 @@ class History:
         pending += [(self.first_commits[commit], "group offset") for commit in content.offsets.items() if commit in self.first_commits]
         pending += [(self.requests[wait_id], "wait") for wait_id in confirmed_ids if wait_id in self.requests]
         violations += [f"age: lacks {each} by {claimed_s - each.end_s:.3f} s" for each in self.requests.values()
-                       if each.end_s < claimed_s and each.is_acknowledged and each.kind in ("insert", "send", "commit") and not self.is_present(each, content)]
+                       if each.end_s < claimed_s and each.is_acknowledged and each.kind in ("insert", "send", "commit", "update", "create", "tombstone") and not self.is_present(each, content)]
         checked_counts: dict[str, int] = collections.defaultdict(int)
         while pending:
             dependent, reason = pending.pop()

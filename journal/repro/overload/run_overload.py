@@ -42,7 +42,7 @@ DEFAULTS = dict(
     large_per_mille=0, large_message_bytes=7_000_000, large_row_bytes=20_000_000, large_object_bytes=40_000_000, random_percent=40, compression="none",
     hot_key_count=2000, link_mbit_s=1400, restore_count=4, restore_job_count=2, recovery_timeout_s=90, retention="1d", new_base_wal_bytes=1 << 30,
     max_upload_s=900, listing_interval_s=10, slot_limit="10GB", disk_limit_bytes=0, transaction_replica_count=3, restore_at_s="",
-    transaction_message_count=4, loses_region=0, repeats_restore=0,
+    transaction_message_count=4, loses_region=0, repeats_restore=0, forbids_untracked=0, compacted_partition_count=0, state_bytes=8000,
     mix="insert:20,rollback:1,select:10,send:20,commit:3,abort:1,poll:4,offset:2,put:5,overwrite:2,get:3,delete:1,multipart:1,wait:1",
     faults="agent,agent,agent,agents,leader,standby,broker,primary,failover,minio,link",
     schedule="")  # Replaces the random faults: SECOND:ACTION:REGEX:DURATION_S,...
@@ -171,7 +171,7 @@ def start_broker(name, first_port, index, count):
         "auto.create.topics.enable": "false", "min.insync.replicas": min(count, 2), "offsets.topic.replication.factor": count, "offsets.topic.num.partitions": 8,
         "transaction.state.log.replication.factor": min(count, options.transaction_replica_count),
         "transaction.state.log.min.isr": min(count, 2, options.transaction_replica_count), "transaction.state.log.num.partitions": 4,
-        "broker.session.timeout.ms": 4000, "broker.heartbeat.interval.ms": 500, "leader.imbalance.check.interval.seconds": 10}.items()))
+        "log.cleaner.backoff.ms": 1000, "broker.session.timeout.ms": 4000, "broker.heartbeat.interval.ms": 500, "leader.imbalance.check.interval.seconds": 10}.items()))
     command = [JAVA, "-Xmx1g", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn", "-cp", library / "kafka-broker/*"]
     cluster_id = base64.urlsafe_b64encode(b"\x10" + uuid.uuid5(uuid.NAMESPACE_OID, str(first_port)).bytes[1:]).decode().rstrip("=")
     run_command([*command, "kafka.tools.StorageTool", "format", "-t", cluster_id, "-c", properties_file])
@@ -192,7 +192,7 @@ def format_tables(tables):
 
 
 def list_service_tables(kafka, endpoint, bucket):
-    return [("[[kafka]]", {"name": "bus", "bootstrap_servers": kafka.split(","), "topics": ["settlement"], "max_partitions": max(128, options.partition_count + 1)}),
+    return [("[[kafka]]", {"name": "bus", "bootstrap_servers": kafka.split(","), "topics": ["settlement", "state"], "max_partitions": max(128, options.partition_count + options.compacted_partition_count + 1)}),
             ("[[s3]]", {"name": "objects", "host": "127.0.0.1", "bucket": bucket, "endpoints": [endpoint], "region": "us-east-1", "credentials_file": "credentials",
                         "journal_servers": settings["kafka"].split(","), "max_upload_s": options.max_upload_s, "listing_interval_s": options.listing_interval_s})]
 
@@ -237,7 +237,7 @@ def record_status(is_finished):
             log_message(f"  {status['state']} cut {status['saved_epoch']} age {status['age_ms']} link {(status['link'].get('sent_bytes_per_s') or 0) / 1e6:.0f} MB/s"
                         f" {[each['source'] for each in status['seeding']] or ''} {str(status['blocking_streams'][:1] or '')[:150]}")
         for name, child in list(children.items()):
-            if re.match("agent|standby|coordinator|link", name) and name not in failed_names and child.poll() is not None:
+            if re.match("agent|standby|coordinator|link", name) and name not in failed_names and children.get(name) is child and child.poll() is not None:
                 problems.append(f"{name} exited with {child.returncode}: {(options.output / f'{name}.log').read_text()[-200:]}")
                 log_message(problems[-1])
                 start_process(name)
@@ -448,6 +448,9 @@ def run_test():
     log_message(f"{status['state']} {status['restorable']} {status['untracked']}\nwaits {dict(verdicts)}; greatest age {max(age_s for _, _, age_s in samples)} s")
     if any(cut["flagged"] for cut in cuts["cuts"]) or status["restorable"].get("alerts") or any(source["diverged"] for source in status["sources"]):
         problems.append("a flag, alert or divergence without a loss")
+    # Each seeding counts as one untracked write.
+    if options.forbids_untracked and any(count > 1 for count in status["untracked"]["write_counts"].values()):
+        problems.append(f"tracked writes count as untracked: {status['untracked']['write_counts']}")
     listed_epochs = {cut["epoch"] for cut in cuts["cuts"]}
     announced_epochs = {epoch for _, epoch, _ in samples} | set(confirmed_epochs.values())
     if absent := {epoch for epoch in announced_epochs - listed_epochs if max(cuts["oldest_epoch"], cuts["floor_epoch"]) <= epoch <= last_announced_epoch}:
