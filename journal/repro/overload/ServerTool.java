@@ -118,7 +118,7 @@ public final class ServerTool {
                 .forEach((_, offset) -> OUTPUT.println("offset " + group.groupId() + " " + offset.offset()));
           }
         }
-        kafkaSettings.putAll(Map.of("max.poll.records", 20_000, "auto.offset.reset", "earliest"));
+        kafkaSettings.putAll(Map.of("max.poll.records", settings.get("large_message_bytes").asInt() > 8_000_000 ? 1 : 20_000, "auto.offset.reset", "earliest"));
         Consumer<String, byte[]> consumer = new KafkaConsumer<>(kafkaSettings, new StringDeserializer(), new ByteArrayDeserializer());
         List<TopicPartition> partitions = IntStream.range(0, partitionCount + compactedCount)
             .mapToObj(index -> index < partitionCount ? new TopicPartition(TOPIC, index) : new TopicPartition("state", index - partitionCount)).toList();

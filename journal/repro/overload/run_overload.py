@@ -42,7 +42,7 @@ DEFAULTS = dict(
     large_per_mille=0, large_message_bytes=7_000_000, large_row_bytes=20_000_000, large_object_bytes=40_000_000, random_percent=40, compression="none",
     hot_key_count=2000, link_mbit_s=1400, restore_count=4, restore_job_count=2, recovery_timeout_s=90, retention="1d", new_base_wal_bytes=1 << 30,
     max_upload_s=900, listing_interval_s=10, slot_limit="10GB", disk_limit_bytes=0, transaction_replica_count=3, restore_at_s="",
-    transaction_message_count=4, loses_region=0, repeats_restore=0, forbids_untracked=0, compacted_partition_count=0, state_bytes=8000,
+    transaction_message_count=4, loses_region=0, repeats_restore=0, group_count=1, forbids_untracked=0, compacted_partition_count=0, state_bytes=8000,
     mix="insert:20,rollback:1,select:10,send:20,commit:3,abort:1,poll:4,offset:2,put:5,overwrite:2,get:3,delete:1,multipart:1,wait:1",
     faults="agent,agent,agent,agents,leader,standby,broker,primary,failover,minio,link",
     schedule="")  # Replaces the random faults: SECOND:ACTION:REGEX:DURATION_S,...
@@ -200,8 +200,10 @@ def list_service_tables(kafka, endpoint, bucket):
 def start_backup():
     nodes = [("coordinator", {"name": f"coordinator-{index}", "address": f"127.0.0.1:{8000 + index}"}) for index in range(3)]
     nodes += [("standby", {"name": f"standby-{index}", "address": f"127.0.0.1:{8010 + index}", "link_address": f"127.0.0.1:{8020 + index}",
-                           "wait_address": f"127.0.0.1:{8030 + index}"} | ({"disk_limit_bytes": options.disk_limit_bytes} if options.disk_limit_bytes else {})) for index in range(3)]
-    nodes += [("agent", {"name": f"agent-{source}{suffix}", "source": source}) for suffix in ["", ".b", ".c"][:options.agent_count] for source in sources]
+                           "wait_address": f"127.0.0.1:{8030 + index}", "group": 1 + index // 3} | ({"disk_limit_bytes": options.disk_limit_bytes} if options.disk_limit_bytes else {}))
+              for index in range(3 * options.group_count)]
+    nodes += [("agent", {"name": f"agent-{source}{suffix}", "source": source, "group": 1 + sources.index(source) % options.group_count})
+              for suffix in ["", ".b", ".c"][:options.agent_count] for source in sources]
     tables = [("", {"cluster_id": str(uuid.uuid4()), "control_directory": "control", "retention": options.retention}),
               *list_service_tables(settings["kafka"], settings["endpoint"], "objects"),
               ("[link]", {"name": "link", "control_address": "127.0.0.1:8040", "rtt_ms": 80, "mbit_s": options.link_mbit_s})]
@@ -306,6 +308,14 @@ def inject_random_fault():
         if all(state in ("up", "leader", "follower") for name, state in states.items() if not name.startswith("agent")) and states:
             apply_fault("wipe", [f"{generator.choice(['standby', 'standby', 'coordinator'])}-{generator.randrange(3)}"], duration_s)
             time.sleep(4)
+    elif fault == "move":
+        group = generator.randint(1, options.group_count)
+        (edited_file := directory / "edited.toml").write_text(re.sub(rf'(source = "{source}"\ngroup = )\d+', rf"\g<1>{group}", (directory / "crosscut.toml").read_text()))
+        edited_file.replace(directory / "crosscut.toml")
+        try:
+            log_message(f"move {source} to group {group}: {run_cli('topology', 'apply')[:200]!r}")
+        except RuntimeError as error:
+            log_message(f"move {source} to group {group}: {str(error)[-300:]!r}")
     elif fault == "reseed":
         log_message(f"reseed {source}")
         with contextlib.suppress(RuntimeError):
@@ -314,7 +324,7 @@ def inject_random_fault():
         names = {"agent": [max(agents, key=lambda name: states.get(name) == "shipping")], "agents": agents, "absence": agents,
                  "leader": [max((f"coordinator-{index}" for index in range(3)), key=lambda name: states.get(name) == "leader")],
                  "coordinators": [f"coordinator-{index}" for index in range(3)], "standbys": [f"standby-{index}" for index in generator.sample(range(3), 2)],
-                 "standby": [f"standby-{generator.randrange(3)}"], "broker": [f"kafka-{generator.randrange(options.broker_count)}"],
+                 "standby": [f"standby-{generator.randrange(3 * options.group_count)}"], "broker": [f"kafka-{generator.randrange(options.broker_count)}"],
                  "primary": [f"postgres-{primary_ports[shard]}"], "replica": [f"postgres-{primary_ports[shard] ^ 1}"], "minio": ["minio"], "link": ["link"]}[fault]
         apply_fault("wipe" if fault == "agent" and generator.random() < 0.2 else action, names, {"absence": 36, "link": 3 * duration_s}.get(fault, duration_s))
 
