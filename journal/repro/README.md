@@ -6,3 +6,4 @@ They import process harnesses that this repository does not contain, from the di
 Run one from the root of a checkout. It exits with 0 if the product is right, 1 if the bug shows, and 2 if its set-up fails. `--control` omits the trigger.
 
 `hosts/` is a load test instead, and needs no other harness: see [its method](../real-services-on-hosts.md#method).
+So is `overload/`: see [its method](../promises-under-overload.md#method).
