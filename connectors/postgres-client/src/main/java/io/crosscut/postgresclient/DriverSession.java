@@ -17,6 +17,7 @@ import org.postgresql.core.ResultCursor;
 import org.postgresql.core.ResultHandlerBase;
 import org.postgresql.core.TransactionState;
 import org.postgresql.core.Tuple;
+import org.postgresql.jdbc.AutoSave;
 import org.postgresql.jdbc.PgConnection;
 import org.postgresql.jdbc.PreferQueryMode;
 import org.postgresql.util.PSQLWarning;
@@ -116,6 +117,23 @@ final class DriverSession {
    * connection's {@code prepareThreshold} on, as it does the application's.
    */
   Reply executeWithParameter(byte @Nullable [] parameter, String... statements) {
+    QueryExecutor executor = connection.getQueryExecutor();
+    // Its savepoint would undo an error with which the wrapper keeps a transaction aborted.
+    AutoSave autoSave = executor.getAutoSave();
+    executor.setAutoSave(AutoSave.NEVER);
+    try {
+      return sendStatements(parameter, statements);
+    } finally {
+      executor.setAutoSave(autoSave);
+    }
+  }
+
+  /** Acts like {@link #execute}, but with the connection's {@code autosave}. */
+  Reply executeForApplication(String... statements) {
+    return sendStatements(null, statements);
+  }
+
+  private Reply sendStatements(byte @Nullable [] parameter, String... statements) {
     Reply reply = new Reply();
     QueryExecutor executor = connection.getQueryExecutor();
     try {

@@ -511,7 +511,7 @@ final class TransactionTracker {
     if (texts.length > 0) {
       execution
           .canceler
-          .runCommit(session.getConnection(), () -> session.execute(texts))
+          .runCommit(session.getConnection(), () -> session.executeForApplication(texts))
           .requireSuccess();
     }
   }

@@ -626,6 +626,23 @@ class TrackingDataSourceTest {
                 false));
   }
 
+  /** KB2706. The driver sets no savepoint before SET TRANSACTION. */
+  @Test
+  void transactionThatAutosaveDoesNotRepairStaysAborted() throws SQLException {
+    PGSimpleDataSource dataSource = primary.createDataSource(APPLICATION_USER);
+    dataSource.setProperty("autosave", "always");
+    try (Connection configured = wrapDataSource(dataSource);
+        Statement statement = configured.createStatement()) {
+      configured.setAutoCommit(false);
+      statement.execute("INSERT INTO payment VALUES (1)");
+      assertThatThrownBy(() -> statement.execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"))
+          .isInstanceOf(SQLException.class);
+
+      assertThatThrownBy(() -> statement.execute("INSERT INTO payment VALUES (2)"))
+          .hasMessageContaining("current transaction is aborted");
+    }
+  }
+
   @Test
   void committingScriptRunsOnAReplica() throws Exception {
     PostgresServer replica = cluster.listReplicas().getFirst();

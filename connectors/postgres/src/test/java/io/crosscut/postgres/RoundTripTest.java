@@ -148,7 +148,13 @@ class RoundTripTest {
   /** Omits what differs by design: the rows of unlogged tables, paths, and sequences' values. */
   private List<String> dumpServer(PostgresServer server) throws IOException {
     Path file = directory.resolve("dump.sql");
-    server.runProgram("pg_dumpall", "--no-unlogged-table-data", "--no-sync", "--file=" + file);
+    // The copy does not have production's server settings, so the format is fixed here.
+    server.runProgram(
+        "pg_dumpall",
+        "--dbname=options='-c bytea_output=hex -c TimeZone=UTC'",
+        "--no-unlogged-table-data",
+        "--no-sync",
+        "--file=" + file);
     List<String> lines = new ArrayList<>(Files.readAllLines(file, ISO_8859_1));
     lines.removeIf(line -> line.matches("(\\\\(un)?restrict |SELECT pg_catalog.setval).*"));
     lines.replaceAll(line -> line.replaceFirst("^(CREATE TABLESPACE .*) LOCATION .*", "$1"));
