@@ -29,7 +29,7 @@ Each run with over 500 writes ends by showing that the checker rejects a cut wit
 | Id | Trigger | Result | Rerun |
 |---|---|---|---|
 | KB2762 | One of three brokers is killed, and `__transaction_state` has one replica, which `doctor` accepted | Cuts lack acknowledged commits, the age is 11 s too low, and cuts are flagged without a loss. After a backlog of over 100,000 offsets, an unflagged cut has half a transaction | Each variant failed once at e6c2e450, and passed once at a35631e6. Run 4 has three replicas, and is the control |
-| KB2763 | A bucket's agents restart while clients list, delete and complete uploads | 513 tracked writes count as untracked, because the backlog is read before the `VersionIndex` is loaded. Run 3 had 1,996 | The control passes. It still showed at ab787999, with 1,118. It may also explain the 92 s without a cut in run 24 |
+| KB2763 | A bucket's agents restart while clients list, delete and complete uploads | 513 tracked writes count as untracked, because the backlog is read before the `VersionIndex` is loaded. Run 3 had 1,996 | The control passes. It still showed at ab787999, with 1,118. With the fix 43ab4e59, one run had 16 instead of the expected 1, for an unknown reason. It may also explain the 92 s without a cut in run 24 |
 | KB2761 | A Kafka record of 100 to 200 MB that compresses to under 1 MB | Every agent of the source exits with `OutOfMemoryError`, at each start | Records of 50 to 100 MB pass. It passed at 1d06089f |
 
 ## Runs
