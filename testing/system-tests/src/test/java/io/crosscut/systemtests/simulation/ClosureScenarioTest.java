@@ -50,6 +50,9 @@ final class ClosureScenarioTest {
   void closuresKeepUpWithLargeWritesInRoundsOfBoundedSize() {
     ExternalServer server = run.getServers().getLast();
     server.scannedBytesPerWrite = 4 << 20;
+    simulation
+        .getNetwork()
+        .setLatency(List.of("agent-2"), COORDINATORS, Duration.ofMillis(8), Duration.ZERO);
     long startEpoch = run.getSavedEpoch();
 
     simulation.runFor(Duration.ofSeconds(4));
