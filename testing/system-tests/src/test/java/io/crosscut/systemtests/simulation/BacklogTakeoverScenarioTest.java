@@ -51,7 +51,7 @@ final class BacklogTakeoverScenarioTest {
     ExternalServer server = run.getServers().get(1);
     run.limitLinkBandwidth(2_000_000);
     addBurst(server, 8);
-    simulation.runFor(Duration.ofMillis(2000));
+    simulation.runFor(Duration.ofSeconds(2));
     SimulatedNode writer = run.getAgents().findAgent(server, AgentState.SHIPPING).orElseThrow();
 
     run.getAgents().applyFault(WriterFault.STANDBYS_UNREACHABLE, writer, Duration.ofSeconds(2));
