@@ -29,7 +29,7 @@ A run on processes showed that a reseed after two acknowledgements opened no bre
 One such object still stopped the cuts of all sources. It is now unreadable in the same sense if its GET is denied between two successful reads of another object. `PrivilegeProbe` finds that object among 16 top-level directories and
 16 versions of the first page, and remembers it. An absent key cannot serve as the probe, because AWS answers 404 with `s3:ListBucket` alone. A HEAD cannot either, because it needs no privilege on a KMS key.
 
-If the probe finds nothing, the cuts wait as before (`absentPrivilegeOmitsNoObject`). `deniedObjectFlagsOneCutAndStopsNone` failed before, for a journal entry, a listing and a seeding. It ran on MinIO only, and not on processes.
+If the probe finds nothing, the cuts wait as before (`absentPrivilegeOmitsNoObject`). `deniedObjectFlagsOneCutAndStopsNone` failed before, for a journal entry and a seeding. `repro/external/s3_settings_denials_and_listings.py` passed on processes. Nothing ran on AWS.
 
 **Cost.** Up to about 20 more requests for each denied object. A mistaken policy on a prefix now gives flagged cuts, and needs a reseed after the grant, where it gave a stall. If it denies an object of a closed marker, that reseed starts at once.
 

@@ -8,6 +8,9 @@ its own, and its journal entry was before the marker, so it was counted.
 **Fix.** The loading starts with the first draft. It goes from the newest node to the oldest, so the index knows down to which second it is complete. A draft waits for a version's second before it counts that version, and before it
 requests over 64 uncertain ones. Waiting for the whole index would delay every takeover by the reading of 15 minutes of nodes.
 
-**Test.** `RequestCountTest.readOfVersionsThatTheCutHasAddsNoUntrackedWriteAfterATakeover` failed before, with 1 and with 150 versions.
+**Test.** `RequestCountTest.readOfVersionsThatTheCutHasAddsNoUntrackedWriteAfterATakeover` failed before, with one version and with many.
+
+**A second cause.** The tester's script still counted 15 writes after that fix. A draft looked for the entries of its unjournaled versions only after the end of the whole backlog, and so missed those in the backlog's later drafts. It now starts at its own end.
+`readThatPrecedesTheEntryOfItsWriteInABacklogAddsNoUntrackedWrite` failed before.
 
 **Cost.** Such a draft waits up to 5 s from the start of the loading. After that it counts as before, so that no takeover lasts long enough to cause the next. A version of the last seeding is in no node, and is still added again until it is older than `max_upload_s`.

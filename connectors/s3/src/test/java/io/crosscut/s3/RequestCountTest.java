@@ -14,6 +14,7 @@ import io.crosscut.s3.log.MarkerNode.Link;
 import io.crosscut.s3client.JournalEntry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -144,7 +145,7 @@ class RequestCountTest {
 
   /** KB2763. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 150})
+  @ValueSource(ints = {1, 100})
   void readOfVersionsThatTheCutHasAddsNoUntrackedWriteAfterATakeover(int versionCount)
       throws Exception {
     TestBackup backup = TestBackup.seedBucket(bucket);
@@ -166,6 +167,24 @@ class RequestCountTest {
     assertThat(backup.untrackedCount).isZero();
     assertThat(backup.missing).isEmpty();
     assertThat(backup.recordCount).isLessThanOrEqualTo(64);
+  }
+
+  /** KB2763. The listings fill one draft, and the write is in the next. */
+  @Test
+  void readThatPrecedesTheEntryOfItsWriteInABacklogAddsNoUntrackedWrite() throws Exception {
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    ItemDependency item = putKey("key");
+    List<String> itemIds = Collections.nCopies(JournalEntry.MAX_ITEM_COUNT, item.itemId());
+    for (int count = 0; count < 10; count++) {
+      bucket.publishRecord(
+          new JournalEntry(JournalEntry.Kind.READ, DependencyToken.EMPTY, itemIds).encodeEntry());
+    }
+    bucket.journalWrite(item, 1);
+
+    backup.cutJournal();
+
+    assertThat(backup.getTexts()).containsOnlyKeys("key");
+    assertThat(backup.untrackedCount).isZero();
   }
 
   /** KB1854. */

@@ -380,7 +380,7 @@ public final class MarkerBuilder implements AutoCloseable {
     draft.resolveVersions(
         connection.bucket(),
         connection.journal(),
-        requiredJournalOffset,
+        journalOffset,
         progress.newestVersion() == null ? 0 : progress.newestVersion().modifiedSecond());
     long maxSecond =
         draft.getEntries().stream()

@@ -188,7 +188,7 @@ final class MarkerDraft {
   /**
    * Finds the required versions in the bucket, and their tokens.
    *
-   * @param journalOffset the marker will include the journal up to here
+   * @param journalOffset this draft ends here. In a backlog, the marker includes further drafts
    * @param provenSecond the time of the cut's newest version that {@link #provesHistory}
    */
   void resolveVersions(Bucket bucket, Journal journal, long journalOffset, long provenSecond)
