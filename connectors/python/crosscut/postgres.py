@@ -71,6 +71,9 @@ _Result = TypeVar("_Result")
 # The server refuses these after the transaction's first query, even if they change nothing.
 _UNREPEATABLE_SETUP = re.compile("deferrable|snapshot", re.IGNORECASE)
 _CHARACTERISTIC = re.compile("isolation|read", re.IGNORECASE)
+_NAME_RESOLUTION = re.compile(
+    r"\b(?:role|authorization|session_authorization|search_path|schema|all)\b", re.IGNORECASE
+)
 _MESSAGE_LEVEL = re.compile(r"client_min_messages|reset\s+all", re.IGNORECASE)
 
 
@@ -657,6 +660,10 @@ def _list_setup(statements: list[Statement]) -> list[Statement]:
 
 def _is_repeatable_setup(setup: list[Statement]) -> bool:
     """Return whether ``setup`` can run again after a query."""
+    # Such a statement would change how an earlier one runs again.
+    later = [each for each in setup if each.kind != Kind.BEGIN][1:]
+    if any(each.words[0] != "lock" and _NAME_RESOLUTION.search(each.text) for each in later):
+        return False
     # The first of two modes would change the second back.
     return sum(map(_sets_mode, setup)) <= 1 and not any(
         each.kind in SAVEPOINT_KINDS
@@ -681,6 +688,8 @@ def _commits_first_query(statements: list[Statement]) -> bool:
         len(first) < len(statements)
         and statements[len(first)].kind == Kind.COMMIT
         and any(each.kind in SNAPSHOT_KINDS for each in first)
+        # These functions fail in a transaction that has an id.
+        and not any("logical_replication_slot" in each.text.lower() for each in first)
     )
 
 

@@ -62,7 +62,19 @@ _BLOCK_KEYWORDS = frozenset(
     | {"reassign", "import", "execute", "explain", "call", "do"}
 )
 # Comments, strings, and the clause of a temporary table.
-_INERT_TEXT = re.compile(r"--[^\n]*+|/\*.*?\*/|'[^']*+'|\bon\s+commit\b", re.IGNORECASE | re.DOTALL)
+_INERT_TEXT = re.compile(
+    r"--[^\n\r]*+|/\*.*?\*/|'[^']*+'|\bon\s+commit\b", re.IGNORECASE | re.DOTALL
+)
+_DOLLAR_QUOTE = r"\$(?:[^\s\d$][^\s$]*+)?\$"
+# With these, _INERT_TEXT could take code for a string or comment.
+_UNSCANNED_TEXT = re.compile(
+    rf"""\\|"|\bdo\s*+(?:language|e?'|u&)|{_DOLLAR_QUOTE}""", re.IGNORECASE
+)
+_DEFAULT_LANGUAGE = r"\s*+(?:language\s++'?plpgsql'?)?\s*+"
+_DEFAULT_DO_BLOCK = re.compile(
+    rf"\s*+do{_DEFAULT_LANGUAGE}({_DOLLAR_QUOTE})(.*?)\1{_DEFAULT_LANGUAGE}",
+    re.IGNORECASE | re.DOTALL,
+)
 _TRANSACTION_CONTROL = re.compile(r"(?:\b|spi_)(?:commit|rollback)\b", re.IGNORECASE)
 _CALL = re.compile(
     r"""\bcall\b(?:\s+(?:(?:[\w$]++|"[^"]++")\.)*+([\w$]++|"[^"]++")\s*\()?""", re.IGNORECASE
@@ -96,15 +108,23 @@ class Statement:
 
     def list_called_names(self) -> list[str]:
         """Apply ``list_called_names`` to a CALL or DO."""
-        if self.words[0] == "do" and not any(word.startswith("$") for word in self.words):
-            # Without dollar quotes, the body itself is a string.
-            return list_called_names(self.text.replace("'", " "))
-        return list_called_names(self.text) if self.words[0] in ("call", "do") else []
+        if block := _DEFAULT_DO_BLOCK.fullmatch(self.text):
+            return list_called_names(block[2])
+        if self.words[0] == "do":
+            return _list_called_names_in_code(self.text)
+        return list_called_names(self.text) if self.words[0] == "call" else []
 
 
 def list_called_names(body: str) -> list[str]:
     """An empty name stands for an unrecognized procedure, or for a COMMIT or ROLLBACK."""
-    code = _INERT_TEXT.sub(" ", body)
+    # Comments can be nested.
+    is_scannable = not _UNSCANNED_TEXT.search(re.sub(r'"\w+"', "name", body)) and not any(
+        "/*" in text[1:] for text in _INERT_TEXT.findall(body)
+    )
+    return _list_called_names_in_code(_INERT_TEXT.sub(" ", body) if is_scannable else body)
+
+
+def _list_called_names_in_code(code: str) -> list[str]:
     if _TRANSACTION_CONTROL.search(code):
         return [""]
     return [

@@ -64,8 +64,34 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
   /** Comments, strings, and the clause of a temporary table. */
   private static final Pattern INERT_TEXT =
       Pattern.compile(
-          "--[^\\n]*+|/\\*.*?\\*/|'[^']*+'|\\bon\\s+commit\\b",
+          "--[^\\n\\r]*+|/\\*.*?\\*/|'[^']*+'|\\bon\\s+commit\\b",
           Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+  private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$(?:[^\\s\\d$][^\\s$]*+)?\\$");
+
+  /** With these, {@link #INERT_TEXT} could take code for a string or comment. */
+  private static final Pattern UNSCANNED_TEXT =
+      Pattern.compile(
+          "\\\\|\"|\\bdo\\s*+(?:language|e?'|u&)|" + DOLLAR_QUOTE.pattern(),
+          Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern SIMPLE_QUOTED_NAME = Pattern.compile("\"\\w++\"");
+
+  /** What can surround the body of a DO block in PL/pgSQL. */
+  private static final Pattern DEFAULT_LANGUAGE =
+      Pattern.compile("\\s*+(?:language\\s++'?plpgsql'?)?[\\s;]*+", Pattern.CASE_INSENSITIVE);
+
+  /** A later statement of these kinds would change how an earlier one runs again. */
+  private static final Pattern NAME_RESOLUTION =
+      Pattern.compile(
+          "\\b(?:role|authorization|session_authorization|search_path|schema|all)\\b",
+          Pattern.CASE_INSENSITIVE);
+
+  /** These functions fail in a transaction that has an id. */
+  private static final Pattern SLOT_FUNCTION =
+      Pattern.compile("logical_replication_slot", Pattern.CASE_INSENSITIVE);
+
+  private static final SqlCommand SLOT_CREATION = new SqlCommand(Kind.DATA, "slot");
 
   private static final Pattern CALL_KEYWORD =
       Pattern.compile("\\bcall\\b", Pattern.CASE_INSENSITIVE);
@@ -100,7 +126,10 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
     }
     List<SqlCommand> statements = new ArrayList<>();
     for (NativeQuery statement : Parser.parseJdbcSql(sql, true, false, true, false, false)) {
-      parseStatement(statement.nativeSql).appendTo(statements);
+      SqlCommand command = parseStatement(statement.nativeSql);
+      boolean createsSlot =
+          command.equals(DATA) && SLOT_FUNCTION.matcher(statement.nativeSql).find();
+      (createsSlot ? SLOT_CREATION : command).appendTo(statements);
     }
     return combineStatements(statements);
   }
@@ -121,7 +150,17 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
    * name stands for an unrecognized one, or for the body's own COMMIT or ROLLBACK.
    */
   static List<String> listCalledNames(String body) {
-    String code = INERT_TEXT.matcher(body).replaceAll(" ");
+    boolean isScannable =
+        !UNSCANNED_TEXT.matcher(SIMPLE_QUOTED_NAME.matcher(body).replaceAll("name")).find()
+            // Comments can be nested.
+            && INERT_TEXT
+                .matcher(body)
+                .results()
+                .noneMatch(text -> text.group().lastIndexOf("/*") > 0);
+    return listCalledNamesInCode(isScannable ? INERT_TEXT.matcher(body).replaceAll(" ") : body);
+  }
+
+  private static List<String> listCalledNamesInCode(String code) {
     if (TRANSACTION_CONTROL.matcher(code).find()) {
       return List.of("");
     }
@@ -137,11 +176,20 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
   }
 
   private static SqlCommand parseDoBlock(String text) {
-    // Without dollar quotes, the body itself is a string.
-    String body =
-        text.contains("$") && !text.strip().startsWith("'") ? text : text.replace('\'', ' ');
+    Matcher quote = DOLLAR_QUOTE.matcher(text);
+    int endIndex = quote.find() ? text.indexOf(quote.group(), quote.end()) : -1;
+    boolean hasDefaultBody =
+        endIndex >= 0
+            && DEFAULT_LANGUAGE.matcher(text.substring(0, quote.start())).matches()
+            && DEFAULT_LANGUAGE
+                .matcher(text.substring(endIndex + quote.group().length()))
+                .matches();
+    List<String> names =
+        hasDefaultBody
+            ? listCalledNames(text.substring(quote.end(), endIndex))
+            : listCalledNamesInCode(text);
     List<SqlCommand> calls =
-        listCalledNames(body).stream().map(name -> new SqlCommand(Kind.PROCEDURE, name)).toList();
+        names.stream().map(name -> new SqlCommand(Kind.PROCEDURE, name)).toList();
     return calls.isEmpty() ? DATA : combineStatements(calls);
   }
 
@@ -200,15 +248,25 @@ record SqlCommand(Kind kind, String argument, List<SqlCommand> statements, Strin
     List<SqlCommand> setup = listStatementsBeforeSnapshot();
     // The first of two modes would change the second back.
     return setup.stream().allMatch(SqlCommand::isRepeatableSetup)
-        && setup.stream().filter(SqlCommand::setsMode).count() <= 1;
+        && setup.stream().filter(SqlCommand::setsMode).count() <= 1
+        && setup.stream()
+            .filter(each -> each.kind != Kind.BEGIN)
+            .skip(1)
+            .noneMatch(each -> !each.isLock() && NAME_RESOLUTION.matcher(each.setupSql).find());
   }
 
-  /** Returns whether the first transaction that it ends is committed after a query of its own. */
+  /**
+   * Returns whether the first transaction that it ends is committed after a query of its own, and
+   * may have an id before that.
+   */
   boolean commitsFirstQuery() {
     boolean hasQuery = false;
     for (SqlCommand statement : listStatements()) {
       if (statement.endsTransaction()) {
         return hasQuery && statement.kind == Kind.COMMIT;
+      }
+      if (statement.equals(SLOT_CREATION)) {
+        return false;
       }
       hasQuery |= statement.takesSnapshot();
     }

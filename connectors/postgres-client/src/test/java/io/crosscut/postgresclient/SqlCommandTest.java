@@ -32,6 +32,11 @@ class SqlCommandTest {
           /* call a() */ CALL ledger."Close Day" ()        | PROCEDURE             | Close Day
           DO $$ BEGIN DELETE FROM t; END $$                | DATA                  | ``
           DO $$ BEGIN CALL archive_rows(1); END $$         | PROCEDURE             | archive_rows
+          DO $$ BEGIN PERFORM $a$--$a$; COMMIT; END $$     | PROCEDURE             | ``
+          DO $$ BEGIN PERFORM "it's"; COMMIT; f(''); END $$ | PROCEDURE            | ``
+          DO $$ BEGIN /* /* */ ' */ COMMIT; f(''); END $$  | PROCEDURE             | ``
+          DO 'BEGIN PERFORM ''--''; COMMIT; END'           | PROCEDURE             | ``
+          DO $$ BEGIN RAISE INFO 'no commit'; END $$       | DATA                  | ``
           DO $$ BEGIN COMMIT; END $$                       | PROCEDURE             | ``
           BEGIN; INSERT INTO t VALUES (1); COMMIT          | SCRIPT                | ``
           """)

@@ -291,6 +291,8 @@ class TrackingDataSourceTest {
             "BEGIN; SELECT ?; COMMIT",
             "LOCK absent; SELECT 1; COMMIT",
             "SELECT ?; COMMIT",
+            "BEGIN; LOCK payment; SET LOCAL search_path = ''; LOCK public.payment; SELECT 1; END",
+            "DO $$ BEGIN RAISE NOTICE E'\\''; COMMIT; PERFORM ''; END $$",
             "BEGIN READ ONLY; SET TRANSACTION READ WRITE; SELECT 1; COMMIT")) {
       for (boolean isAutoCommit : List.of(true, false)) {
         try (Connection plain = dataSource.getConnection();

@@ -11,6 +11,7 @@ import io.crosscut.connector.source.MutationWriter;
 import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.Address;
 import io.crosscut.platform.Disk;
 import io.crosscut.platform.ForwardingDisk;
@@ -89,7 +90,12 @@ class RestoreTest {
   @BeforeEach
   void createBackup() throws Exception {
     server.executeSql("DROP SCHEMA public CASCADE", "CREATE SCHEMA public");
-    server.executeSql("CREATE TABLE payment (id int PRIMARY KEY)");
+    server.executeSql(
+        "CREATE TABLE payment (id int PRIMARY KEY)",
+        // Each backup leaves its slot behind.
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots"
+            + " WHERE (SELECT count(*) FROM pg_replication_slots) > 10 AND NOT active"
+            + " AND restart_lsn < (SELECT max(restart_lsn) FROM pg_replication_slots)");
     backup = new TestBackup(cluster, directory);
   }
 
@@ -273,6 +279,45 @@ class RestoreTest {
         assertThat(row.next()).isTrue();
         assertThat(row.getLong(1)).isEqualTo(5);
       }
+    }
+  }
+
+  /** The server takes the next values for logged already, so its WAL lacks them. */
+  @Test
+  @KnownBug(ids = "KB2644", failure = "next value of the copy's sequence")
+  void sequenceContinuesInTheCopyAfterSetLogged() throws Exception {
+    backup.seedSource();
+    server.executeSql(
+        "CREATE UNLOGGED SEQUENCE payment_id",
+        "SELECT nextval('payment_id')",
+        "ALTER SEQUENCE payment_id SET LOGGED",
+        "INSERT INTO payment VALUES (nextval('payment_id'))");
+
+    try (PostgresServer copy = backup.startCopy(backup.saveCut())) {
+      assertThat(Long.parseLong(copy.queryValue("SELECT nextval('payment_id')")))
+          .as("next value of the copy's sequence")
+          .isGreaterThan(2);
+    }
+  }
+
+  @Test
+  @KnownBug(ids = "KB1706", failure = "Expecting code to raise a throwable")
+  void pgCtlFailsIfTheRecoveryDoesNotEnd() throws Exception {
+    Path copy = backup.restoreCut(backup.seedSource());
+    Files.writeString(
+        copy.resolve("postgresql.auto.conf"),
+        "listen_addresses = ''\nunix_socket_directories = '"
+            + directory
+            + "'\nrecovery_end_command = 'sleep 600'\n");
+    ServerUser.transferOwnership(copy);
+    String dataOption = "--pgdata=" + copy;
+    try {
+      assertThatThrownBy(
+              () ->
+                  server.runProgram("pg_ctl", "start", dataOption, "--log=" + copy.resolve("log")))
+          .isInstanceOf(IOException.class);
+    } finally {
+      server.runProgram("pg_ctl", "stop", dataOption, "--mode=immediate");
     }
   }
 

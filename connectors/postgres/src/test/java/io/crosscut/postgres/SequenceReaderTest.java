@@ -136,6 +136,11 @@ class SequenceReaderTest {
         assertThat(sequences).map(UnloggedSequence::path).hasSize(2).contains(earlierPath);
         readAfterInterval(reader, primary);
         assertThat(sequences).map(UnloggedSequence::path).hasSize(1).doesNotContain(earlierPath);
+
+        // KB2803.
+        server.executeSql("ALTER DATABASE other ALLOW_CONNECTIONS false");
+        readAfterInterval(reader, primary);
+        assertThat(sequences).map(UnloggedSequence::lastValue).containsExactly(100 + (1L << 30));
       }
     }
   }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,8 +48,8 @@ public final class SequenceReader implements AutoCloseable {
   private static final Duration LOCK_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private static final String DATABASE_QUERY =
-      "SELECT oid, datname FROM pg_database"
-          + " WHERE datallowconn AND datconnlimit <> -2 AND NOT datistemplate";
+      "SELECT oid, datname, datallowconn AND NOT datistemplate FROM pg_database"
+          + " WHERE datconnlimit <> -2";
 
   /**
    * DROP DATABASE, and a rename, move or copy, hold such a lock while they wait for sessions. A new
@@ -192,7 +193,13 @@ public final class SequenceReader implements AutoCloseable {
 
   private void listDatabases(SqlConnection primary) throws IOException {
     Map<String, String> namesByOid = new HashMap<>();
-    primary.queryRows(DATABASE_QUERY).forEach(row -> namesByOid.put(row.get(0), row.get(1)));
+    Set<String> openOids = new HashSet<>();
+    for (List<String> row : primary.queryRows(DATABASE_QUERY)) {
+      namesByOid.put(row.get(0), row.get(1));
+      if (row.get(2).equals("t")) {
+        openOids.add(row.get(0));
+      }
+    }
     for (String oid : List.copyOf(databasesByOid.keySet())) {
       Database database = databasesByOid.get(oid);
       if (database != null && !database.name.equals(namesByOid.get(oid))) {
@@ -202,6 +209,7 @@ public final class SequenceReader implements AutoCloseable {
     }
     namesByOid.forEach(
         (oid, name) -> databasesByOid.computeIfAbsent(oid, _ -> new Database(oid, name)));
+    databasesByOid.values().forEach(database -> database.isOpen = openOids.contains(database.oid));
     listedPrimary = primary;
     nextStepAtNanos = clock.getMonotonicNanos() + STEP_INTERVAL_NANOS;
   }
@@ -212,7 +220,8 @@ public final class SequenceReader implements AutoCloseable {
     for (Database database : databasesByOid.values()) {
       if (database.name.equals(config.get().getDatabaseName())) {
         database.needsRead = !primary.queryRows(SEQUENCE_QUERY, "false").isEmpty();
-      } else if (!database.needsRead
+      } else if (database.isOpen
+          && !database.needsRead
           && (oldest == null || database.readAtNanos - oldest.readAtNanos < 0)) {
         oldest = database;
       }
@@ -232,7 +241,7 @@ public final class SequenceReader implements AutoCloseable {
     extraSearchedAtNanos = nowNanos;
     for (Database database :
         databasesByOid.values().stream()
-            .filter(each -> !each.needsRead)
+            .filter(each -> each.isOpen && !each.needsRead)
             .sorted(Comparator.comparingLong(each -> each.readAtNanos - nowNanos))
             .limit(MAX_EXTRA_SEARCHES_PER_CUT)
             .toList()) {
@@ -251,6 +260,9 @@ public final class SequenceReader implements AutoCloseable {
     final String name;
     long readAtNanos = clock.getMonotonicNanos() - SEARCH_INTERVAL_NANOS;
     boolean needsRead;
+
+    /** False if it allows no connection, or is a template, whose copying a session would block. */
+    boolean isOpen;
 
     /** Unlike {@link #needsRead}, it stays true after a failed read. */
     boolean hasNewSequence;
@@ -272,8 +284,11 @@ public final class SequenceReader implements AutoCloseable {
     /** {@code previous} has only sequences of this database. */
     List<UnloggedSequence> readSequences(SqlConnection primary, List<UnloggedSequence> previous)
         throws IOException {
+      if (!isOpen) {
+        closeConnection();
+      }
       for (boolean isFirstAttempt = true;
-          clock.getMonotonicNanos() - nextAttemptAtNanos >= 0;
+          isOpen && clock.getMonotonicNanos() - nextAttemptAtNanos >= 0;
           isFirstAttempt = false) {
         readAtNanos = clock.getMonotonicNanos();
         needsRead = false;
