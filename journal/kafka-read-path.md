@@ -89,7 +89,7 @@ The same machine type, one run each. After is 7efb98bc, and each build has its o
 | 150,000 with long tokens, 79 MB/s | Not run | 6.8 s | 1.13 |
 | 300,000 with short tokens, 80 MB/s | 5.4 s | **9.5 s** | 1.15 |
 
-The last row may be a regression: the spool works on the saturated thread, whereas a broker served the second fetch from its own cores. One run does not prove it.
+The last row was [a regression](#the-possible-regression).
 
 The source alone keeps up with ten closures a second at these loads. Each cell has the elapsed p50 and p99, and the mean CPU time, in ms.
 
@@ -116,3 +116,21 @@ and the backlog of the cold start. A slowly rising load was not tried.
 ## The possible regression
 
 Question: at 300,000 messages a second with short tokens, is the median age higher than at f9a7ff99, and where does the agent's source thread spend its time? The load needs more cores than the development machine has.
+
+Nine cores of a busy machine with 32, one broker, six producers, and otherwise the method above. The first two builds alternated, and then all three. The first runs of a35631e6 and of the fix were profiled.
+
+| Build | Median age in each run, s | Cores of the agent |
+|---|---|---|
+| f9a7ff99 | 1.5, 0.24, 0.22 | 0.97, 0.81, 0.74 |
+| a35631e6 | 8.8, 7.1, 6.7, 0.18 | 1.12, 1.11, 1.10, 0.59 |
+| The fix | 0.20, 0.20, 0.21, 0.21 | 0.71, 0.70, 0.72, 0.71 |
+
+So it was a regression. An agent that the cold start had put 64 MiB behind stayed behind; in the last run of a35631e6 it was not.
+
+**Cause.** The profile had 5.3 s of collections in 20 s. Each batch was copied out of its response, and stayed on the heap for another 64 MiB, so nearly all were promoted, and the old generation was collected every second.
+Then it went to the spool in two system calls, and came back in three. Those took about 30% of the remaining time.
+
+**Fix.** If a scan has more than the cache's size left, its batches are not copied, and go to the spool before the next fetch. The spool writes and reads 32 KiB at a time. The two changes were measured only together.
+
+One run each beyond that. At 150,000 messages a second with long tokens, 110 MB/s, the median age fell from 6.1 s to 0.20 s. At 450,000 with short tokens, 108 MB/s, **the fix still falls behind,** with 7.2 s;
+its restore had equal checksums of 13,499,736 records. The peak with long tokens was not run again.

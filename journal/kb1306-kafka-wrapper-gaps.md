@@ -15,4 +15,5 @@
 
 **Cost.** The serializers of a transactional producer get no plugin metrics.
 
-**What remains.** A transactional producer still needs the topic `crosscut-commit-tokens`. [kafka-cuts](kafka-cuts.md#transactions) has the alternatives.
+**What remains.** A transactional producer still needs the topic `crosscut-commit-tokens`. [kafka-cuts](kafka-cuts.md#transactions) has the alternatives. A wrapper that created it would need a privilege that an application rarely has, and would override `auto.create.topics.enable = false`.
+`KafkaSourceTest.transactionalProducerStartsWithoutTheTopic` is the expected failure.

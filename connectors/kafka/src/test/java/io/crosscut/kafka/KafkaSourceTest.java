@@ -43,6 +43,7 @@ import io.crosscut.kafka.source.KafkaSource;
 import io.crosscut.kafkaclient.KafkaDependencies;
 import io.crosscut.kafkaclient.TrackedConsumer;
 import io.crosscut.kafkaclient.TrackedProducer;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.platform.codec.ByteWriter;
 import io.crosscut.servers.kafka.KafkaCluster;
 import java.io.IOException;
@@ -587,6 +588,32 @@ class KafkaSourceTest {
               throw new AssertionError("initTransactions has succeeded without the topic");
             } catch (KafkaException e) {
               return e.getMessage().contains("needs the topic crosscut-commit-tokens");
+            }
+          });
+    }
+  }
+
+  @Test
+  @KnownBug(ids = "KB1023", failure = "needs the topic crosscut-commit-tokens")
+  void transactionalProducerStartsWithoutTheTopic() throws Exception {
+    TestBackup.deleteSharedTopic();
+    try (Producer<String, String> transactional =
+        new TrackedProducer<>(
+            createSettings(
+                SharedClusters.getDestination(),
+                "transactional.id",
+                topic,
+                "max.block.ms",
+                "500"))) {
+      waitUntil(
+          "the coordinator answers",
+          () -> {
+            try {
+              transactional.initTransactions();
+              return true;
+            } catch (KafkaException e) {
+              assertThat(e.getMessage()).doesNotContain("needs the topic");
+              return false;
             }
           });
     }

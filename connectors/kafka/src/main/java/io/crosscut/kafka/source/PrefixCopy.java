@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,9 +59,11 @@ final class PrefixCopy {
   private final BlockingQueue<Part> parts = new ArrayBlockingQueue<>(1);
   private final CompletableFuture<Result> result = new CompletableFuture<>();
   private final Thread thread;
+  private final AtomicLong readNanos = new AtomicLong();
 
   // Only the thread uses the following fields.
   private final ByteWriter content = new ByteWriter();
+  private long resumedAtNanos;
   private int partCount;
   private long recordCount;
   private long byteCount;
@@ -94,11 +97,17 @@ final class PrefixCopy {
     return result;
   }
 
+  /** Returns how long it has read, without the waits for the upload of its parts. */
+  long getReadNanos() {
+    return readNanos.get();
+  }
+
   @Nullable Part pollPart() {
     return parts.poll();
   }
 
   private void runCopy() {
+    resumedAtNanos = System.nanoTime();
     try {
       countRecords();
       double removedBytes = (double) removedCount * byteCount / Math.max(1, recordCount);
@@ -106,10 +115,16 @@ final class PrefixCopy {
           && removedBytes >= MIN_REMOVED_BYTES) {
         copyRecords();
       }
+      recordReadTime();
       result.complete(new Result(recordCount, partCount));
     } catch (IOException | RuntimeException e) {
+      recordReadTime();
       result.completeExceptionally(e);
     }
+  }
+
+  private void recordReadTime() {
+    readNanos.addAndGet(System.nanoTime() - resumedAtNanos);
   }
 
   private void countRecords() throws IOException {
@@ -182,8 +197,10 @@ final class PrefixCopy {
     BlobReference blob =
         new BlobReference(
             new UUID(id, partCount++), bytes.length, Hashes.createSha256().digest(bytes));
+    recordReadTime();
     try {
       parts.put(new Part(blob, ByteBuffer.wrap(bytes), cleanedEndOffset));
+      resumedAtNanos = System.nanoTime();
     } catch (InterruptedException _) {
       throw Futures.convertInterruption();
     }

@@ -1,6 +1,7 @@
 package io.crosscut.kafka.source;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.crosscut.connector.source.BlobReference;
@@ -46,13 +47,12 @@ final class PrefixReplacer {
   private static final long SEARCH_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** So these reads load the brokers for a tenth of the time at most. */
-  private static final long PAUSE_PER_ATTEMPT_TIME = 9;
+  private static final long PAUSE_PER_READ_TIME = 9;
 
   /** Within this time, a new agent hears of a part from both standbys that have it. */
   private static final long LOST_PART_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
-  private record Attempt(
-      PrefixCopy copy, int streamIndex, LeaderHistory leaders, long endOffset, long startNanos) {}
+  private record Attempt(PrefixCopy copy, int streamIndex, LeaderHistory leaders, long endOffset) {}
 
   /** A standby can discard a part until it has the delta that names it. */
   private static final class HeldPart {
@@ -208,9 +208,11 @@ final class PrefixReplacer {
             || closed.getPrefix(current.streamIndex).id() == id)) {
       if (closedPartCount > 0) {
         LOGGER.info(
-            "a compacted copy has replaced the history of {} below offset {}",
+            "a compacted copy has replaced the history of {} below offset {}, after reading for {}"
+                + " ms",
             partition.id(),
-            closed.getReplacedOffset(current.streamIndex));
+            closed.getReplacedOffset(current.streamIndex),
+            NANOSECONDS.toMillis(current.copy.getReadNanos()));
       }
       dueOffsetsByStream.put(
           current.streamIndex,
@@ -231,7 +233,7 @@ final class PrefixReplacer {
     partsByBlobId.values().forEach(held -> held.lastEpoch = Math.min(held.lastEpoch, closedEpoch));
     long nowNanos = monotonicClock.getAsLong();
     searchAtNanos =
-        nowNanos + Math.max(minPauseNanos, PAUSE_PER_ATTEMPT_TIME * (nowNanos - ended.startNanos));
+        nowNanos + Math.max(minPauseNanos, PAUSE_PER_READ_TIME * ended.copy.getReadNanos());
   }
 
   private void startDueAttempt(CutState closed) {
@@ -254,7 +256,7 @@ final class PrefixReplacer {
                   + MIN_NEW_OFFSET_COUNT);
       if (endOffset >= dueOffset && closed.isCompacted(partition)) {
         PrefixCopy copy = new PrefixCopy(config, closed, lastStreamIndex);
-        attempt = new Attempt(copy, lastStreamIndex, partition.leaders(), endOffset, nowNanos);
+        attempt = new Attempt(copy, lastStreamIndex, partition.leaders(), endOffset);
         copy.startCopy();
         return;
       }

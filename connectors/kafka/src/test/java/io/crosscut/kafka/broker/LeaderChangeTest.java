@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,11 +111,17 @@ class LeaderChangeTest {
   void leaderThatReachesItsControllerAgainIsAskedAgain() throws IOException {
     first.setView(0, first);
     second.setView(1, second, third);
-    AtomicLong metadataOffset = new AtomicLong();
-    first.metadataOffset =
-        () -> {
-          first.setView(1, second, third);
-          return metadataOffset.incrementAndGet();
+    client.close();
+    client = FakeBroker.createClient(first);
+    // It answers the bootstrap request and the confirmation with its old view.
+    AtomicLong answerCount = new AtomicLong();
+    first.requestListener =
+        key -> {
+          if (key == ApiKeys.METADATA) {
+            answerCount.incrementAndGet();
+          } else if (answerCount.get() >= 2) {
+            first.setView(1, second, third);
+          }
         };
 
     assertThat(callBrokers(() -> client.refreshLayout(List.of(PARTITION.topic()))))
