@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Overwrites 1,000 keys of a compacted topic until a copy has replaced most of its history, under a retention of 5 s (KB1025).
+"""Overwrites 1,000 keys of a compacted topic until a second copy has replaced most of its history, under a retention of 5 s (KB1025).
 
 The newest cut must then have under half of that history, with the same last value of each key, and no seeding may occur.
 """
@@ -30,7 +30,8 @@ def find_violations(environment: Environment) -> list[str]:
     written_count, end_time = 0, time.monotonic() + 300
 
     def get_replaced_offset() -> int:
-        return max(map(int, re.findall(r"below offset (\d+)", environment.read_log("agent-bus"))), default=0)
+        offsets = re.findall(r"below offset (\d+)", environment.read_log("agent-bus"))
+        return int(offsets[-1]) if len(offsets) > 1 else 0
 
     while time.monotonic() < end_time and get_replaced_offset() <= 0.7 * written_count:
         written_count = client.call("send", name="plain", topic="balances", key="key-%d", value=f"{written_count}-%d", count=1000, padding_bytes=3000)
