@@ -4,7 +4,7 @@
 
 **KB2732.** Production failed over to timeline 2, and `promote --cut` went back to before that. The copy took timeline 2 too, so a position of a dropped commit looked like one of an unknown run. Its dependent write was only untracked, and the cut unflagged.
 
-A restore does not know the timelines of later cuts, and the copy's own runs before its first base backup are unknown too. So the copy skips 16 timelines for each promotion of the backup, by a `restore_command` that yields their history files.
+A restore does not know the timelines of later cuts, and the copy's own runs before its first base backup are unknown too. So the copy skips 16 timelines for each promotion of the backup, by empty history files. At first `restore_command` only pretended to have those, so an existing replica could not follow the copy (KB2804, from a second tester).
 The dropped position is then on no ancestor, and missing. Numbers can still coincide after more than 16 dropped failovers, or by chance after several rewinds. The count starts again after 32 promotions, because each skipped timeline costs the recovery a shell.
 
 A replica's position has only a lower bound on its timeline, so a read of a dropped commit there was untracked too. The first marker of a restored server now has its fork as the end of a run, beyond which every position is lost.

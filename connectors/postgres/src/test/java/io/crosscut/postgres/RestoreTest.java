@@ -498,6 +498,8 @@ class RestoreTest {
                 .contains("port = 2222");
             softly.assertThat(copy.getDataDirectory().resolve("pg_wal/00000012.history")).exists();
           });
+      // KB2804. A replica on timeline 1 requests this file before it follows the copy.
+      assertThat(copy.getDataDirectory().resolve("pg_wal/00000002.history")).exists();
       PostgresConfig config =
           TestBackup.createConfig(cluster, List.of(copy.getAddress()), directory, 60_000);
       try (TestBackup next = new TestBackup(cluster, directory, config)) {

@@ -24,8 +24,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +37,11 @@ import org.jspecify.annotations.Nullable;
 final class DataDirectoryBuilder {
   private static final String RECOVERY_FILE = "crosscut-recovery.conf";
   private static final String SEQUENCE_DIRECTORY = "crosscut-sequences";
-  private static final String TIMELINES_FILE = "crosscut-skipped-timelines";
   private static final String ORIGINAL_SUFFIX = ".production";
 
   private static final int TIMELINES_PER_PROMOTION = 16;
 
-  /** The recovery starts a shell for each skipped timeline. */
+  /** Each skipped timeline costs a file, and the recovery a call of restore_command. */
   private static final int PROMOTION_CYCLE_LENGTH = 32;
 
   private static final Pattern ADDRESS_PATTERN =
@@ -194,28 +191,26 @@ final class DataDirectoryBuilder {
     return """
     # The first start replays pg_wal, refuses connections until the cut, and deletes this file.
     hot_standby = off
-    restore_command = 'grep -qx %%f %4$s && : > %%p'
+    restore_command = 'false'
     recovery_target_timeline = '%d'
-    recovery_end_command = 'sh %s/install.sh && rm -r %2$s %3$s %4$s'
+    recovery_end_command = 'sh %s/install.sh && rm -r %2$s %3$s'
     """
-        .formatted(timeline, SEQUENCE_DIRECTORY, RECOVERY_FILE, TIMELINES_FILE);
+        .formatted(timeline, SEQUENCE_DIRECTORY, RECOVERY_FILE);
   }
 
   /**
-   * The server takes the first timeline for which {@code restore_command} finds no history file.
-   * The history that a promotion drops can have used the next ones, whose positions must be
-   * missing.
+   * The server takes the first timeline without a history file, and a replica requests each file up
+   * to that one. The history that a promotion drops can have used the next timelines, whose
+   * positions must be missing.
    */
   private void writeSkippedTimelines(long timeline, int backupTimeline) throws IOException {
     int count =
         backupTimeline <= 1
             ? 0
             : TIMELINES_PER_PROMOTION * (1 + (backupTimeline - 2) % PROMOTION_CYCLE_LENGTH);
-    writeFile(
-        TIMELINES_FILE,
-        LongStream.rangeClosed(timeline + 1, timeline + count)
-            .mapToObj("%08X.history\n"::formatted)
-            .collect(Collectors.joining()));
+    for (long skipped = timeline + 1; skipped <= timeline + count; skipped++) {
+      writeFile("pg_wal/%08X.history".formatted(skipped), "");
+    }
   }
 
   /**
