@@ -76,6 +76,8 @@ class DependencyContext:
         self._imported_since_ms = sys.maxsize
         self._import_count = 0
         self._item_logs: dict[int, ItemLog] = {}
+        # Of the items at the last store_items, those that a log has.
+        self._stored_items: frozenset[Item] = frozenset()
         # The token is complete while acknowledged writes have carried every omission.
         self._omission_count = 0
         self._carried_omission_count = 0
@@ -218,6 +220,21 @@ class DependencyContext:
                 named = named.difference(items) | {position}
         text = DependencyToken.create_token(named, token.is_complete).encode_text()
         return f"{text}.{start_ms:013d}.{_read_clock_ms():013d}"
+
+    def store_items(self) -> None:
+        """Wait until the logs of ``add_item`` have this context's items, if they are available.
+
+        Call it before a write that stores no token, so that each later cut has them.
+        """
+        with self._lock:
+            items = {each for each in self._dependencies.values() if isinstance(each, Item)}
+            item_logs = dict(self._item_logs)
+            stored_items = items & self._stored_items
+        for stream_id, log in item_logs.items():
+            new_items = [each for each in items - stored_items if each.stream_id == stream_id]
+            if new_items and log(new_items):
+                stored_items.update(new_items)
+        self._stored_items = frozenset(stored_items)
 
     def get_token(self) -> DependencyToken:
         """Return the token for another context."""

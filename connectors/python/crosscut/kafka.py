@@ -245,6 +245,8 @@ class TrackedConsumer(Consumer):
         return context
 
     def commit(self, *args: Any, **kwargs: Any) -> Any:
+        # A commit stores no token, so the S3 versions that precede it must be in their journal.
+        get_current_context().store_items()
         offsets = super().commit(*args, **kwargs)
         self._record_own_commits(offsets or [])
         return offsets

@@ -9,7 +9,7 @@ from confluent_kafka import TopicPartition
 
 from crosscut import DependencyContext
 from crosscut.kafka import TOKEN_HEADER, TrackedConsumer, TrackedProducer
-from crosscut.tokens import DependencyToken, Position
+from crosscut.tokens import DependencyToken, Item, Position
 
 
 class KafkaTest(unittest.TestCase):
@@ -34,6 +34,20 @@ class KafkaTest(unittest.TestCase):
         (position,) = token.dependencies
         assert isinstance(position, Position)
         self.assertEqual(position.position, 3)
+
+    def test_commit_first_journals_the_new_items_of_its_context(self) -> None:
+        context = self.enterContext(DependencyContext().make_current())
+        producer = TrackedProducer({"test.mock.num.brokers": 1, "log_level": 0})
+        producer.produce("payments", b"value", partition=0)
+        producer.flush()
+        consumer = self.enterContext(open_consumer(producer))
+        journal = mock.Mock(return_value=Position(2, 0, 1))
+        context.add_item(Item(1, "version"), journal)
+
+        for _ in range(2):
+            consumer.commit(offsets=[TopicPartition("payments", 0, 1)], asynchronous=False)
+
+        journal.assert_called_once_with([Item(1, "version")])
 
     def test_token_has_the_oldest_observation_time_until_a_write_carries_it(self) -> None:
         context = self.enterContext(DependencyContext().make_current())

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an application has seen, and so what its next write depends on (rule 24). The wrappers of
  * the database, queue and object store add to it and read it. Thread-safe; only {@link
- * #exportWaitToken} can wait for a server.
+ * #exportWaitToken} and {@link #storeItems} can wait for a server.
  *
  * <p>By default a whole process shares one context, so threads need no hand-off. A context for each
  * request gives shorter tokens, but tracks only what passes through that request.
@@ -89,6 +89,9 @@ public final class DependencyContext {
   private final LongSupplier monotonicClock;
 
   private final Map<Long, ItemLog> itemLogsByStreamId = new HashMap<>();
+
+  /** Of the items at the last {@link #storeItems}, those that a log has. It is never modified. */
+  private volatile Set<ItemDependency> storedItems = Set.of();
 
   /** The token is complete while acknowledged writes have carried every omission. */
   private long omissionCount;
@@ -417,6 +420,37 @@ public final class DependencyContext {
             new DependencyToken(List.copyOf(named), token.isComplete()),
             Optional.of(new WaitToken.Period(startMs, System.currentTimeMillis())))
         .encodeText();
+  }
+
+  /**
+   * Waits until the logs of {@link #addItem} have this context's items, unless they are
+   * unavailable. Call it before a write that stores no token, so that each later cut has them.
+   */
+  public void storeItems() {
+    DependencyToken token;
+    Map<Long, ItemLog> itemLogs;
+    synchronized (this) {
+      if (itemLogsByStreamId.isEmpty()) {
+        return;
+      }
+      token = copyUncarried().getToken();
+      itemLogs = Map.copyOf(itemLogsByStreamId);
+    }
+    Set<ItemDependency> previousItems = storedItems;
+    Set<ItemDependency> loggedItems = new HashSet<>();
+    itemLogs.forEach(
+        (streamId, log) -> {
+          List<ItemDependency> newItems = new ArrayList<>();
+          for (ExternalDependency dependency : token.dependencies()) {
+            if (dependency instanceof ItemDependency item && item.streamId() == streamId) {
+              (previousItems.contains(item) ? loggedItems : newItems).add(item);
+            }
+          }
+          if (!newItems.isEmpty() && log.storeItems(newItems).isPresent()) {
+            loggedItems.addAll(newItems);
+          }
+        });
+    storedItems = loggedItems;
   }
 
   /** Returns the size of {@link DependencyToken#dependencies} in {@link #getToken}. */

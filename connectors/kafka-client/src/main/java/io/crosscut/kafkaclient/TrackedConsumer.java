@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordDeserializationException;
@@ -105,6 +106,50 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
       }
       throw e;
     }
+  }
+
+  /** A commit stores no token, so the S3 versions that precede it must be in their journal. */
+  @Override
+  public void commitSync() {
+    tracker.getContext().storeItems();
+    super.commitSync();
+  }
+
+  @Override
+  public void commitSync(Duration timeout) {
+    tracker.getContext().storeItems();
+    super.commitSync(timeout);
+  }
+
+  @Override
+  public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    tracker.getContext().storeItems();
+    super.commitSync(offsets);
+  }
+
+  @Override
+  public void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets, Duration timeout) {
+    tracker.getContext().storeItems();
+    super.commitSync(offsets, timeout);
+  }
+
+  @Override
+  public void commitAsync() {
+    tracker.getContext().storeItems();
+    super.commitAsync();
+  }
+
+  @Override
+  public void commitAsync(@Nullable OffsetCommitCallback callback) {
+    tracker.getContext().storeItems();
+    super.commitAsync(callback);
+  }
+
+  @Override
+  public void commitAsync(
+      Map<TopicPartition, OffsetAndMetadata> offsets, @Nullable OffsetCommitCallback callback) {
+    tracker.getContext().storeItems();
+    super.commitAsync(offsets, callback);
   }
 
   @Override

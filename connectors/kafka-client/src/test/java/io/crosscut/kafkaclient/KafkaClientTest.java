@@ -4,10 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.externalclient.DependencyContext;
+import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.externalclient.ItemLog;
+import io.crosscut.externalclient.PositionDependency;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +53,48 @@ class KafkaClientTest {
     assertThat(new ClientTracker(settings, DependencyContext::new).createClientConfigs())
         .containsEntry("isolation.level", "read_committed")
         .containsEntry("max.poll.records", 2);
+  }
+
+  /** KB2841. A commit without offsets needs no broker. */
+  @Test
+  void eachCommitJournalsTheNewItemsOfItsContext() throws IOException {
+    DependencyContext context = new DependencyContext();
+    List<List<ItemDependency>> entries = new ArrayList<>();
+    ItemLog journal =
+        items -> {
+          entries.add(items);
+          return Optional.of(new PositionDependency(2, 0, entries.size()));
+        };
+    try (ServerSocket broker = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        TrackedConsumer<String, String> consumer =
+            new TrackedConsumer<>(
+                Map.of(
+                    "bootstrap.servers", "127.0.0.1:" + broker.getLocalPort(),
+                    "group.id", "settlement",
+                    "enable.auto.commit", "false"),
+                new StringDeserializer(),
+                new StringDeserializer(),
+                () -> context)) {
+      List<Runnable> commits =
+          List.of(
+              consumer::commitSync,
+              () -> consumer.commitSync(Duration.ofMinutes(1)),
+              () -> consumer.commitSync(Map.of()),
+              () -> consumer.commitSync(Map.of(), Duration.ofMinutes(1)),
+              consumer::commitAsync,
+              () -> consumer.commitAsync(null),
+              () -> consumer.commitAsync(Map.of(), null));
+      for (Runnable commit : commits) {
+        ItemDependency item = new ItemDependency(1, "version " + entries.size());
+        context.addItem(item, journal);
+
+        commit.run();
+        commit.run();
+
+        assertThat(entries).last().isEqualTo(List.of(item));
+      }
+      assertThat(entries).hasSameSizeAs(commits);
+    }
   }
 
   @Test

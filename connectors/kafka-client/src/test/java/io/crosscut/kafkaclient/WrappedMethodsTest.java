@@ -34,9 +34,6 @@ class WrappedMethodsTest {
   void eachMethodOfTheConsumerIsClassified() {
     assertThat(listInheritedMethods(TrackedConsumer.class))
         .containsExactlyInAnyOrder(
-            // The interceptor records these.
-            "commitAsync",
-            "commitSync",
             // The next poll or position records their effect.
             "enforceRebalance",
             "subscribe",
