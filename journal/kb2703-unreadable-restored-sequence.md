@@ -8,3 +8,6 @@ The checkpoint at the end of the recovery flushes it, and precedes `recovery_end
 
 **KB2704.** Renaming or moving a database dropped its sequences from some cuts: a refused connection counted as a dropped database, and a read after the move had only the new path.
 [The estimates](kb2565-estimated-sequences.md) cover both, because a failed read and a vanished file keep the fallback. `SequenceReaderTest` shows it.
+
+**KB2805,** from a second tester: the cuts after a move had an estimate only under the old path, until the next read. `install.sh` now looks for an estimate's file in every tablespace.
+`RestoreTest.estimatedSequenceFollowsItsDatabaseToAnotherTablespace` shows it.

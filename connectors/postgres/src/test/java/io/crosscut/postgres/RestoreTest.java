@@ -43,6 +43,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
@@ -259,6 +260,35 @@ class RestoreTest {
 
     try (PostgresServer copy = backup.startCopy(backup.lastMarker)) {
       assertThat(copy.queryValue("SELECT nextval('payment_id')")).isEqualTo("101");
+    }
+  }
+
+  /** KB2805. */
+  @Test
+  void estimatedSequenceFollowsItsDatabaseToAnotherTablespace() throws Exception {
+    Path location = Files.createDirectory(directory.resolve("moved-" + UUID.randomUUID()));
+    ServerUser.transferOwnership(location);
+    server.executeSql(
+        "CREATE TABLESPACE moved LOCATION '" + location + "'", "CREATE DATABASE moved");
+    try {
+      try (Connection connection = RandomWorkload.openConnection(server, "moved");
+          Statement statement = connection.createStatement()) {
+        statement.execute("CREATE UNLOGGED SEQUENCE payment_id; SELECT setval('payment_id', 100)");
+      }
+      backup.seedSource();
+      backup.replaceAgent();
+      server.executeSql(
+          "ALTER DATABASE moved CONNECTION LIMIT 0", "ALTER DATABASE moved SET TABLESPACE moved");
+
+      try (PostgresServer copy = backup.startCopy(backup.saveCut());
+          Connection restored = RandomWorkload.openConnection(copy, "moved");
+          Statement query = restored.createStatement();
+          ResultSet row = query.executeQuery("SELECT nextval('payment_id')")) {
+        assertThat(row.next()).isTrue();
+        assertThat(row.getLong(1)).isGreaterThan(100);
+      }
+    } finally {
+      server.executeSql("DROP DATABASE moved", "DROP TABLESPACE moved");
     }
   }
 

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -222,10 +223,22 @@ final class DataDirectoryBuilder {
     disk.deleteRecursively(files.resolve(SEQUENCE_DIRECTORY));
     disk.createDirectories(files.resolve(SEQUENCE_DIRECTORY));
     StringBuilder script = new StringBuilder(INSTALL_SCRIPT_START);
-    for (UnloggedSequence sequence : backup.listSequences()) {
+    // An exact value overwrites an estimate.
+    for (UnloggedSequence sequence :
+        backup.listSequences().stream()
+            .sorted(Comparator.comparing(each -> !each.isEstimated()))
+            .toList()) {
       String pageFile = SEQUENCE_DIRECTORY + "/" + sequence.path().replace('/', '-');
       AtomicFiles.replace(disk, files.resolve(pageFile), SequencePage.encodePage(sequence));
-      script.append("install_page " + pageFile + " " + sequence.path() + "\n");
+      // The database can have moved to another tablespace since the last read.
+      String name = sequence.getDatabaseOid() + "/" + Path.of(sequence.path()).getFileName();
+      script.append(
+          "for file in %s; do install_page %s \"$file\"; done\n"
+              .formatted(
+                  sequence.isEstimated()
+                      ? "base/" + name + " pg_tblspc/*/*/" + name
+                      : sequence.path(),
+                  pageFile));
     }
     writeFile(SEQUENCE_DIRECTORY + "/install.sh", script.toString());
   }
