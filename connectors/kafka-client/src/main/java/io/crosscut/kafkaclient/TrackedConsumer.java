@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -37,6 +38,7 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
   private record FetchPosition(long offset, Origin origin) {}
 
   private final ClientTracker tracker;
+  private final boolean commitsAutomatically;
 
   /** The last position of each partition whose origin is known. */
   private final Map<TopicPartition, FetchPosition> knownPositions = new HashMap<>();
@@ -70,6 +72,9 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
     super(tracker.createClientConfigs(), keyDeserializer, valueDeserializer);
     this.tracker = tracker;
     GroupTracker group = tracker.getGroup();
+    String autoCommit = tracker.getSetting(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG);
+    commitsAutomatically =
+        group != null && (autoCommit == null || Boolean.parseBoolean(autoCommit.trim()));
     if (group != null) {
       group.setMetadataSupplier(this::groupMetadata);
     }
@@ -91,6 +96,9 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
   @Override
   public ConsumerRecords<K, V> poll(Duration timeout) {
     GroupTracker group = tracker.getGroup();
+    if (commitsAutomatically) {
+      tracker.getContext().storeItems();
+    }
     try {
       ConsumerRecords<K, V> records = super.poll(timeout);
       if (group != null) {

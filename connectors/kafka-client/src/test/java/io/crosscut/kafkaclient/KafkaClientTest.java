@@ -97,6 +97,37 @@ class KafkaClientTest {
     }
   }
 
+  /** KB2841. A poll can commit the offsets of the previous one. */
+  @Test
+  void pollJournalsTheItemsOnlyWithAutomaticCommits() throws IOException {
+    for (boolean isAutomatic : List.of(false, true)) {
+      DependencyContext context = new DependencyContext();
+      List<ItemDependency> journaledItems = new ArrayList<>();
+      context.addItem(
+          new ItemDependency(1, "version"),
+          items -> {
+            journaledItems.addAll(items);
+            return Optional.empty();
+          });
+      Properties settings = new Properties();
+      settings.setProperty("group.id", "settlement");
+      if (!isAutomatic) {
+        settings.put("enable.auto.commit", false);
+      }
+      try (ServerSocket broker = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+        settings.setProperty("bootstrap.servers", "127.0.0.1:" + broker.getLocalPort());
+        try (TrackedConsumer<String, String> consumer =
+            new TrackedConsumer<>(
+                settings, new StringDeserializer(), new StringDeserializer(), () -> context)) {
+          assertThatThrownBy(() -> consumer.poll(Duration.ZERO))
+              .hasMessageContaining("not subscribed");
+        }
+      }
+
+      assertThat(journaledItems).hasSize(isAutomatic ? 1 : 0);
+    }
+  }
+
   @Test
   void idsMatchTheDocumentedVectors() {
     assertThat(KafkaDependencies.computeStreamId("cluster", "payments", 3))
