@@ -9,7 +9,7 @@ with restarts, crashes and takeovers. It compares the recovered copy through `pg
 | KB2642 | With a small `work_mem` and `temp_file_limit = 0`, a seeding failed | The query of `pg_settings` spilled | The agent's sessions set `work_mem` |
 | KB2643 | An unlogged sequence from just after a restart had no row in the copy | No cut had it yet, and the server's replay leaves such a file empty | [Extra searches](kb2565-estimated-sequences.md) |
 
-**The long run** had seeds 100 to 199, of which 94 agreed. Five differed only in the dump's format, because the copy has no server setting of production; the test now fixes `bytea_output`.
+**The long runs** had seeds 100 to 239, of which 133 agreed. Five differed only in the dump's format, because the copy has no server setting of production; the test now fixes `bytea_output`.
 
-**KB2644 is open** (seed 174). `ALTER SEQUENCE ... SET LOGGED` keeps the sequence's count of values that are logged in advance, although none was. The next 32 or fewer values write no WAL, so a copy repeats them.
+**KB2644 is open** (seeds 174 and 211). `ALTER SEQUENCE ... SET LOGGED` keeps the sequence's count of values that are logged in advance, although none was. The next 32 or fewer values write no WAL, so a copy repeats them.
 Any replay of that WAL lacks them, and the agent reads only unlogged sequences. A `setval` or a checkpoint after the statement ends it. `RestoreTest.sequenceContinuesInTheCopyAfterSetLogged` is expected to fail.

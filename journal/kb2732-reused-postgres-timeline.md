@@ -12,3 +12,6 @@ A replica's position has only a lower bound on its timeline, so a read of a drop
 **KB2733.** A resumed restore allocates new ports, but skipped a completed data directory. It now updates the address of one that has never started.
 
 **Test.** `RestoreTest.resumedPromotionHasItsNewPortAndNoTimelineOfTheDroppedHistory`, and `FailoverTest.restoredCopyOfAReplicatedSourceIsADivergence`.
+
+**Cost: KB2806 is open.** A second tester let an existing replica follow the copy. It reports the earlier timeline until it flushes a page, so its reads are false losses until a checkpoint, as after an unproven failover.
+The position equals that of a replica that has the dropped commits, so exempting it would unflag unclosed cuts again. The earlier bug was worse.
