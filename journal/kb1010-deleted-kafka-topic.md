@@ -16,6 +16,9 @@ or if another log differs. Otherwise it is a `SourceTrimmedException`.
 A topic that is created again has the same stream ids, so an idle context's old position would be missing, and flag a cut. The successor snapshot therefore remembers each deletion, with its time and the highest end.
 A missing position that it explains counts as untracked, as one of an absent topic does. A wait for a token from before the deletion is never confirmed.
 
+A second tester found that this still flagged a position beyond the last marker, which a context carried without its time over a minute later (KB2842). So a missing position of such a topic is now a loss only after an election that
+can have lost records. The same false flag remains possible after one. A false token, or old disks that repeat a leader epoch, only count as untracked there.
+
 **Tests.** Three cases of `KafkaSourceTest` replace the half of `recreatedTopicAndAnotherClusterHaveDiverged` that required the false loss. `repro/kafka-topics/deleted_topic_is_a_loss.py` runs real processes, and its control returns the broker to an old disk.
 `ClosureRequestsTest` ignores the new request, as it does that for the settings.
 

@@ -477,17 +477,36 @@ class KafkaSourceTest {
     Marker proposed = backup.proposeMarker();
     CutState state = CutCodec.decodeMarker(proposed);
     long deletedAtMs = System.currentTimeMillis() - 3_600_000;
+    TopicHistory history =
+        new TopicHistory(
+            1, new TreeMap<>(Map.of(topic, new TopicHistory.Deletion(deletedAtMs, 5))));
+    List<CutState.Partition> partitions = new ArrayList<>(state.partitions());
+    partitions.replaceAll(
+        each ->
+            new CutState.Partition(
+                each.id(),
+                each.prefix(),
+                each.startOffset(),
+                each.nextStartOffset(),
+                each.offsetsByGroup(),
+                new LeaderHistory(
+                    each.leaders().brokerId(), each.leaders().epoch(), 0, deletedAtMs - 60_000)));
+    Marker withoutElection = encodeWithHistory(state, history);
     Marker marker =
         encodeWithHistory(
-            state,
-            new TopicHistory(
-                1, new TreeMap<>(Map.of(topic, new TopicHistory.Deletion(deletedAtMs, 5)))));
+            new CutState(state.clusterId(), state.topics(), partitions, state.offsetsLogs()),
+            history);
     ExternalDependency belowEnd = new PositionDependency(streamId, 0, 5);
     ExternalDependency aboveEnd = new PositionDependency(streamId, 1, 6);
     ExternalDependency oldTime =
         ObservationTimes.createTime(
             KafkaDependencies.computeTimeStreamId(state.clusterId(), topic), deletedAtMs);
 
+    assertThat(
+            backup.callSource(
+                () -> backup.getSource().extendMarker(withoutElection, List.of(aboveEnd))))
+        .as("a carried position that no marker had, without an election")
+        .isEqualTo(new MarkerExtension(withoutElection, List.of(), List.of(aboveEnd)));
     assertThat(
             backup.callSource(
                 () -> backup.getSource().extendMarker(marker, List.of(belowEnd, aboveEnd))))

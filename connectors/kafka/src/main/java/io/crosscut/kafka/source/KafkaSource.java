@@ -368,13 +368,17 @@ public final class KafkaSource
 
   /**
    * Returns whether {@code dependency} can be of an earlier topic with the same name. A context
-   * keeps such a position until its next write, and then carries it without its time.
+   * keeps such a position until its next write, and then carries it without its time. So only after
+   * an election that can have lost records is a loss the likelier cause.
    */
   private boolean canNameDeletedTopic(
       ExternalDependency dependency, CutCoverage coverage, Map<Long, Long> observedMsByStreamId) {
     TopicHistory.Deletion deletion = coverage.findDeletion(dependency).orElse(null);
     if (deletion == null) {
       return false;
+    }
+    if (coverage.findElectionMs(dependency).isEmpty()) {
+      return true;
     }
     long observedMs =
         Math.min(
