@@ -14,3 +14,5 @@ requests over 64 uncertain ones. Waiting for the whole index would delay every t
 `readThatPrecedesTheEntryOfItsWriteInABacklogAddsNoUntrackedWrite` failed before.
 
 **Cost.** Such a draft waits up to 5 s from the start of the loading. After that it counts as before, so that no takeover lasts long enough to cause the next. A version of the last seeding is in no node, and is still added again until it is older than `max_upload_s`.
+
+**Rerun.** At 1fdcd86d, `repro/overload/cases.sh KB2763` passed in one run, with only the untracked write of the seeding. The age still reached 11.7 s after the restart, on a contended machine.
