@@ -537,6 +537,10 @@ class KafkaSourceTest {
     assertThatThrownBy(() -> verifyMarker(withLaterMetadata))
         .isInstanceOf(SourceDivergedException.class)
         .hasMessageContaining("controllers have old disks");
+    Marker ofEarlierRelease = encodeWithHistory(state, TopicHistory.UNKNOWN);
+    assertThatThrownBy(() -> verifyMarker(ofEarlierRelease))
+        .isInstanceOf(SourceDivergedException.class)
+        .hasMessageContaining("cannot show whether it was deleted or lost");
     List<CutState.Partition> partitions = new ArrayList<>(state.partitions());
     partitions.replaceAll(
         each ->

@@ -138,7 +138,13 @@ final class KafkaSession implements Closeable {
     if (removedTopics.isEmpty()) {
       return;
     }
-    String topic = removedTopics.getFirst();
+    Set<String> configuredTopics = config.get().listBackedUpTopics();
+    // A configured topic comes first, because only its absence can be a loss.
+    String topic =
+        removedTopics.stream()
+            .filter(configuredTopics::contains)
+            .findFirst()
+            .orElse(removedTopics.getFirst());
     Map<PartitionId, LogPrefix> remaining = state.indexPrefixes();
     remaining.keySet().removeIf(partition -> removedTopics.contains(partition.topic()));
     if (currentOffset < requiredOffset
@@ -149,8 +155,14 @@ final class KafkaSession implements Closeable {
               .formatted(topic));
     }
     reader.verifyLastBatches(remaining);
-    if (!config.get().listBackedUpTopics().contains(topic)) {
+    if (!configuredTopics.contains(topic)) {
       throw new SourceTrimmedException("topic " + topic + " was removed from the key topics");
+    }
+    if (requiredOffset == 0) {
+      throw new SourceDivergedException(
+          ("the cluster lacks the backup's topic %s, and the last cut is of an earlier release, so"
+                  + " it cannot show whether it was deleted or lost")
+              .formatted(topic));
     }
     throw new SourceTrimmedException(
         "topic %s was deleted%s"

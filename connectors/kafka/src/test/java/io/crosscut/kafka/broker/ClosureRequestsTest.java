@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 class ClosureRequestsTest {
   private final Queue<ApiKeys> leaderRequests = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger settingsReadCount = new AtomicInteger();
   private FakeBroker leader;
   private FakeBroker follower;
   private KafkaSource source;
@@ -54,6 +56,8 @@ class ClosureRequestsTest {
     marker = source.openSnapshot().getMarker(0);
     var _ = source.observeEnds();
     marker = proposeMarker();
+    follower.requestListener =
+        key -> settingsReadCount.addAndGet(key == ApiKeys.DESCRIBE_CONFIGS ? 1 : 0);
   }
 
   @AfterEach
@@ -150,10 +154,13 @@ class ClosureRequestsTest {
         };
   }
 
-  /** The settings and the metadata offset are read once a second, so those are ignored. */
+  /** Ignores the settings, which are read once a second, and one metadata offset after them. */
   private boolean recordRequest(ApiKeys key) {
-    return key != ApiKeys.DESCRIBE_CONFIGS
-        && key != ApiKeys.API_VERSIONS
+    if (key == ApiKeys.DESCRIBE_CONFIGS) {
+      settingsReadCount.incrementAndGet();
+      return false;
+    }
+    return (key != ApiKeys.API_VERSIONS || settingsReadCount.getAndSet(0) == 0)
         && leaderRequests.add(key);
   }
 
