@@ -159,18 +159,20 @@ class UnreadableObjectTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"journal", "seeding"})
+  @ValueSource(strings = {"journal", "listing", "seeding"})
   void deniedObjectFlagsOneCutAndStopsNone(String origin) throws Exception {
     bucket.deniedPrefix = "denied/";
-    bucket.putText(bucket.plainClient, origin.equals("journal") ? "other/key" : "other", "1");
+    bucket.putText(bucket.plainClient, origin.equals("listing") ? "other/key" : "other", "1");
     TestBackup backup = TestBackup.seedBucket(bucket);
     ItemDependency item = bucket.putText(bucket.plainClient, "denied/key", "1");
 
-    if (origin.equals("journal")) {
-      bucket.journalWrite(item, 1);
-      backup.cutJournal();
-    } else {
-      backup.reseedBucket();
+    switch (origin) {
+      case "journal" -> {
+        bucket.journalWrite(item, 1);
+        backup.cutJournal();
+      }
+      case "listing" -> backup.cutAllItems();
+      default -> backup.reseedBucket();
     }
 
     assertUnreadable(backup, "denied/key");

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,9 +31,22 @@ final class JournalTail {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
+  /** A write's entry follows a read of its version by milliseconds. This is 2 s of the peak. */
+  static final int MAX_BACKLOG_LOOKAHEAD = 8000;
+
   interface EntryReader {
     /** Passes the entries since the last call to {@code consumer}, up to the journal's end. */
     void readEntries(Consumer<JournalEntry> consumer) throws IOException;
+  }
+
+  interface RangeReader {
+    /** Passes the entries from {@code startOffset} to {@code endOffset} to {@code consumer}. */
+    void readRange(long startOffset, long endOffset, Consumer<JournalEntry> consumer)
+        throws IOException;
+  }
+
+  interface EndReader {
+    long readEndOffset() throws IOException;
   }
 
   interface VersionClassifier {
@@ -64,6 +78,26 @@ final class JournalTail {
     this.classifier = classifier;
     versions.forEach(version -> entriesByKey.put(version.key(), new KeyEntries()));
     reader.readEntries(entry -> addEntry(entry, true));
+  }
+
+  /**
+   * Returns a reader of the entries from {@code draftEndOffset} on. It skips the distant part of a
+   * backlog, because each of its drafts would read that again. The marker includes those entries
+   * anyway, so their absence can only change the count of untracked writes.
+   */
+  static EntryReader createReader(
+      long draftEndOffset, long backlogEndOffset, RangeReader ranges, EndReader end) {
+    AtomicLong nextOffset = new AtomicLong(draftEndOffset);
+    return consumer -> {
+      long lookaheadEndOffset = nextOffset.get() + MAX_BACKLOG_LOOKAHEAD;
+      if (lookaheadEndOffset < backlogEndOffset) {
+        ranges.readRange(nextOffset.get(), lookaheadEndOffset, consumer);
+        nextOffset.set(backlogEndOffset);
+      }
+      long endOffset = end.readEndOffset();
+      ranges.readRange(nextOffset.get(), endOffset, consumer);
+      nextOffset.set(endOffset);
+    };
   }
 
   Optional<DependencyToken> findWriteToken(ObjectVersion version) {

@@ -381,6 +381,7 @@ public final class MarkerBuilder implements AutoCloseable {
         connection.bucket(),
         connection.journal(),
         journalOffset,
+        requiredJournalOffset,
         progress.newestVersion() == null ? 0 : progress.newestVersion().modifiedSecond());
     long maxSecond =
         draft.getEntries().stream()

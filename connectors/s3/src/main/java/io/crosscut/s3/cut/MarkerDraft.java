@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -188,10 +187,12 @@ final class MarkerDraft {
   /**
    * Finds the required versions in the bucket, and their tokens.
    *
-   * @param journalOffset this draft ends here. In a backlog, the marker includes further drafts
+   * @param journalOffset this draft ends here
+   * @param markerEndOffset the marker will include the journal up to here, in further drafts
    * @param provenSecond the time of the cut's newest version that {@link #provesHistory}
    */
-  void resolveVersions(Bucket bucket, Journal journal, long journalOffset, long provenSecond)
+  void resolveVersions(
+      Bucket bucket, Journal journal, long journalOffset, long markerEndOffset, long provenSecond)
       throws IOException {
     createRequests(bucket);
     removeHiddenKeys();
@@ -218,7 +219,7 @@ final class MarkerDraft {
           .forEach(versionId -> foundVersions.add(new VersionName(request.key(), versionId)));
     }
     if (!metadataTokens.isEmpty()) {
-      addUnjournaledTokens(bucket, metadataTokens, journal, journalOffset);
+      addUnjournaledTokens(bucket, metadataTokens, journal, journalOffset, markerEndOffset);
     }
   }
 
@@ -319,21 +320,26 @@ final class MarkerDraft {
       Bucket bucket,
       Map<ObjectVersion, DependencyToken> metadataTokens,
       Journal journal,
-      long startOffset)
+      long draftEndOffset,
+      long markerEndOffset)
       throws IOException {
-    AtomicLong nextOffset = new AtomicLong(startOffset);
     JournalTail tail =
         new JournalTail(
             metadataTokens.keySet(),
-            consumer ->
-                nextOffset.set(
-                    journal.readEntries(
-                        nextOffset.get(),
-                        journal.readEndOffset(),
-                        (entry, _) -> {
-                          consumer.accept(entry);
-                          return true;
-                        })),
+            JournalTail.createReader(
+                draftEndOffset,
+                markerEndOffset,
+                (startOffset, endOffset, consumer) -> {
+                  var _ =
+                      journal.readEntries(
+                          startOffset,
+                          endOffset,
+                          (entry, _) -> {
+                            consumer.accept(entry);
+                            return true;
+                          });
+                },
+                journal::readEndOffset),
             (key, versionId) ->
                 bucket
                     .describeVersion(key, versionId)

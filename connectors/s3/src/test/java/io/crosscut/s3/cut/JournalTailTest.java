@@ -7,8 +7,10 @@ import io.crosscut.s3.bucket.ObjectVersion;
 import io.crosscut.s3client.JournalEntry;
 import io.crosscut.s3client.JournalEntry.Kind;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** KB1006. The second batch of each case arrives while the closure waits. */
@@ -42,6 +44,35 @@ class JournalTailTest {
 
     assertThat(tail.awaitResults(List.of(VERSION))).containsExactly(VERSION);
     assertThat(tail.listIntentTokens(VERSION)).hasSize(1);
+  }
+
+  /** KB2843. */
+  @Test
+  void readerSkipsOnlyTheDistantPartOfABacklog() throws IOException {
+    long lookaheadEnd = 100 + JournalTail.MAX_BACKLOG_LOOKAHEAD;
+
+    assertThat(listReadRanges(100, 1_000_000))
+        .containsExactly(
+            List.of(100L, lookaheadEnd),
+            List.of(1_000_000L, 1_000_005L),
+            List.of(1_000_005L, 1_000_010L));
+    assertThat(listReadRanges(100, 300)).containsExactly(List.of(100L, 305L), List.of(305L, 310L));
+  }
+
+  /** Reads twice from a journal that gains five entries before each read. */
+  private static List<List<Long>> listReadRanges(long draftEndOffset, long backlogEndOffset)
+      throws IOException {
+    List<List<Long>> ranges = new ArrayList<>();
+    AtomicLong endOffset = new AtomicLong(backlogEndOffset);
+    JournalTail.EntryReader reader =
+        JournalTail.createReader(
+            draftEndOffset,
+            backlogEndOffset,
+            (start, end, _) -> ranges.add(List.of(start, end)),
+            () -> endOffset.addAndGet(5));
+    reader.readEntries(_ -> {});
+    reader.readEntries(_ -> {});
+    return ranges;
   }
 
   private static JournalEntry createWrite(String versionId) {
