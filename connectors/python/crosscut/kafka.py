@@ -251,6 +251,11 @@ class TrackedConsumer(Consumer):
         self._record_own_commits(offsets or [])
         return offsets
 
+    def store_offsets(self, *args: Any, **kwargs: Any) -> Any:
+        # A background thread can commit them at once.
+        get_current_context().store_items()
+        return super().store_offsets(*args, **kwargs)
+
     def committed(self, *args: Any, **kwargs: Any) -> list[TopicPartition]:
         offsets = super().committed(*args, **kwargs)
         for offset in _select_valid(offsets):

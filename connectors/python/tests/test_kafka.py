@@ -5,7 +5,7 @@ import unittest
 from contextlib import closing
 from unittest import mock
 
-from confluent_kafka import TopicPartition
+from confluent_kafka import KafkaException, TopicPartition
 
 from crosscut import DependencyContext
 from crosscut.kafka import TOKEN_HEADER, TrackedConsumer, TrackedProducer
@@ -46,6 +46,19 @@ class KafkaTest(unittest.TestCase):
 
         for _ in range(2):
             consumer.commit(offsets=[TopicPartition("payments", 0, 1)], asynchronous=False)
+
+        journal.assert_called_once_with([Item(1, "version")])
+
+    def test_store_offsets_first_journals_the_new_items_of_its_context(self) -> None:
+        context = self.enterContext(DependencyContext().make_current())
+        producer = TrackedProducer({"test.mock.num.brokers": 1, "log_level": 0})
+        consumer = self.enterContext(open_consumer(producer))
+        journal = mock.Mock(return_value=Position(2, 0, 1))
+        context.add_item(Item(1, "version"), journal)
+
+        # The consumer stores its offsets itself, so the library refuses the call.
+        with self.assertRaises(KafkaException):
+            consumer.store_offsets(offsets=[TopicPartition("payments", 0, 1)])
 
         journal.assert_called_once_with([Item(1, "version")])
 

@@ -96,9 +96,7 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
   @Override
   public ConsumerRecords<K, V> poll(Duration timeout) {
     GroupTracker group = tracker.getGroup();
-    if (commitsAutomatically) {
-      tracker.getContext().storeItems();
-    }
+    prepareAutomaticCommit();
     try {
       ConsumerRecords<K, V> records = super.poll(timeout);
       if (group != null) {
@@ -158,6 +156,32 @@ public final class TrackedConsumer<K, V> extends KafkaConsumer<K, V> {
       Map<TopicPartition, OffsetAndMetadata> offsets, @Nullable OffsetCommitCallback callback) {
     tracker.getContext().storeItems();
     super.commitAsync(offsets, callback);
+  }
+
+  @Override
+  public void unsubscribe() {
+    prepareAutomaticCommit();
+    super.unsubscribe();
+  }
+
+  // The third overload is inherited, because kafka-clients 4.0 lacks the class of its parameter.
+  @Override
+  public void close() {
+    prepareAutomaticCommit();
+    super.close();
+  }
+
+  @Override
+  @SuppressWarnings("deprecation")
+  public void close(Duration timeout) {
+    prepareAutomaticCommit();
+    super.close(timeout);
+  }
+
+  private void prepareAutomaticCommit() {
+    if (commitsAutomatically) {
+      tracker.getContext().storeItems();
+    }
   }
 
   @Override

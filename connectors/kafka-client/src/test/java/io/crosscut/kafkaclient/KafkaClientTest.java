@@ -7,6 +7,7 @@ import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.ItemLog;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
@@ -97,34 +100,59 @@ class KafkaClientTest {
     }
   }
 
-  /** KB2841. A poll can commit the offsets of the previous one. */
+  /** KB2841. Each of these can commit the offsets of the previous poll. */
   @Test
-  void pollJournalsTheItemsOnlyWithAutomaticCommits() throws IOException {
-    for (boolean isAutomatic : List.of(false, true)) {
-      DependencyContext context = new DependencyContext();
-      List<ItemDependency> journaledItems = new ArrayList<>();
-      context.addItem(
-          new ItemDependency(1, "version"),
-          items -> {
-            journaledItems.addAll(items);
-            return Optional.empty();
-          });
-      Properties settings = new Properties();
-      settings.setProperty("group.id", "settlement");
-      if (!isAutomatic) {
-        settings.put("enable.auto.commit", false);
-      }
-      try (ServerSocket broker = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-        settings.setProperty("bootstrap.servers", "127.0.0.1:" + broker.getLocalPort());
-        try (TrackedConsumer<String, String> consumer =
-            new TrackedConsumer<>(
-                settings, new StringDeserializer(), new StringDeserializer(), () -> context)) {
-          assertThatThrownBy(() -> consumer.poll(Duration.ZERO))
-              .hasMessageContaining("not subscribed");
-        }
-      }
+  @SuppressWarnings("deprecation")
+  void callsThatCommitAutomaticallyJournalTheItemsFirst() throws IOException {
+    List<Consumer<TrackedConsumer<String, String>>> calls =
+        List.of(
+            consumer ->
+                assertThatThrownBy(() -> consumer.poll(Duration.ZERO))
+                    .hasMessageContaining("not subscribed"),
+            TrackedConsumer::unsubscribe,
+            TrackedConsumer::close,
+            consumer -> consumer.close(Duration.ZERO));
+    for (Consumer<TrackedConsumer<String, String>> call : calls) {
+      assertThat(listJournaledItems(/* isAutomatic= */ true, call)).hasSize(1);
+      assertThat(listJournaledItems(/* isAutomatic= */ false, call)).isEmpty();
+    }
+  }
 
-      assertThat(journaledItems).hasSize(isAutomatic ? 1 : 0);
+  @Test
+  @KnownBug(ids = "KB2841", failure = "journaled items")
+  void closeWithOptionsJournalsTheItemsFirst() throws IOException {
+    assertThat(
+            listJournaledItems(
+                /* isAutomatic= */ true,
+                consumer -> consumer.close(CloseOptions.timeout(Duration.ZERO))))
+        .as("journaled items")
+        .hasSize(1);
+  }
+
+  /** Returns what {@code call} journals of a context with one item. */
+  private static List<ItemDependency> listJournaledItems(
+      boolean isAutomatic, Consumer<TrackedConsumer<String, String>> call) throws IOException {
+    DependencyContext context = new DependencyContext();
+    List<ItemDependency> journaledItems = new ArrayList<>();
+    context.addItem(
+        new ItemDependency(1, "version"),
+        items -> {
+          journaledItems.addAll(items);
+          return Optional.empty();
+        });
+    Properties settings = new Properties();
+    settings.setProperty("group.id", "settlement");
+    if (!isAutomatic) {
+      settings.put("enable.auto.commit", false);
+    }
+    try (ServerSocket broker = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      settings.setProperty("bootstrap.servers", "127.0.0.1:" + broker.getLocalPort());
+      try (TrackedConsumer<String, String> consumer =
+          new TrackedConsumer<>(
+              settings, new StringDeserializer(), new StringDeserializer(), () -> context)) {
+        call.accept(consumer);
+        return List.copyOf(journaledItems);
+      }
     }
   }
 

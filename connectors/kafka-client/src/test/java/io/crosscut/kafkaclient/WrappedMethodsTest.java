@@ -37,7 +37,6 @@ class WrappedMethodsTest {
             // The next poll or position records their effect.
             "enforceRebalance",
             "subscribe",
-            "unsubscribe",
             // It reveals a deletion, and a cut that still has those records lacks nothing.
             "beginningOffsets",
             // These reveal no record or offset.
