@@ -16,8 +16,8 @@ They were measured on 7efb98bc or shortly before, unless a row says otherwise. 8
 | A million objects | Cuts continue, flat heap | They continue, with 43 to 97 MB. The first cut came after 244 to 473 s | |
 | 4,096 partitions, 1,000 groups, 8 MiB records | The same | They continue, with 70 to 105 MB and an age of 0.7 to 2.3 s. **They stop if every group consumes every partition** | A marker holds about 150,000 group offsets (KB1029) |
 
-**One agent does not carry its service's peak either.** Kafka's kept up with 100,000 messages a second, and not with 150,000: one thread fetches, decodes and ships. At 300,000 with short tokens, its median age was 9.5 s
-against 5.4 s before the new read path, in one run each, which may be a regression. Those runs had rounds of 4 MiB, and were not repeated. At 4,000 uploads a second, S3's p99 was 0.9 to 3.2 s for new keys, and 5.3 to 11.4 s
+**One agent does not carry its service's peak either.** Kafka's is limited to about 110 MB/s, because one thread fetches, decodes and ships. It keeps up with 300,000 messages a second with short tokens
+since [a regression was fixed](kafka-read-path.md#the-possible-regression); the peak with long tokens was not run again. At 4,000 uploads a second, S3's p99 was 0.9 to 3.2 s for new keys, and 5.3 to 11.4 s
 for skewed ones (KB2461, KB2462).
 
 The stand-ins were not measured again. Their obstacle at the peak remains [the shared disk](slow-disk.md).
