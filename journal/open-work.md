@@ -6,7 +6,7 @@ This list is for whoever continues. Delete each item when it is done. Repeat the
 ## Open bugs
 
 The [known issues](../docs/known-issues.md) are the list, and `KnownIssuesTest` keeps it equal to the tests with `@KnownBug`. A fixed bug has a
-file `kbNNN-*.md` here, or is in [flags-from-content.md](flags-from-content.md). [bug-states.md](bug-states.md) has the ids from KB1001 on. The next free id is KB2601.
+file `kbNNN-*.md` here, or is in [flags-from-content.md](flags-from-content.md). [bug-states.md](bug-states.md) has the ids from KB1001 on. The next free id is KB2901.
 
 No fix has been built for KB36, KB38, KB60 and KB282, or for the remainders of KB30, KB105, KB107 and KB180. These have no test:
 
@@ -20,12 +20,15 @@ No fix has been built for KB36, KB38, KB60 and KB282, or for the remainders of K
 
 ## Next
 
-1. The open and partly fixed bugs of [bug-states.md](bug-states.md), worst first. Those under "Without a test" in the known issues need expected-failure tests.
-2. The leads of the three `promises-*.md` and three `retest-*.md` files. Many fixes were only read by their second tester, and those that landed after it had none; each file says which.
-3. The changes since f9a7ff99 (new read paths, recovery ids, unlogged sequences, observation times) were only read by their second readers: see the two `review-read-paths-*.md` files. Nobody has tried to break them on real processes,
-   and many of their tests were not repeated under contention. [limits-of-real-services.md](limits-of-real-services.md) has the missed targets. Rounds of 32 MiB have run under load only twice, without a restore.
+1. Two bugs that fixes have caused: [KB2661](kb2661-old-disks-pass-for-a-deletion.md), a wrong answer, and [KB2806](kb2732-reused-postgres-timeline.md), a false loss. Then the other open and partly fixed bugs of [bug-states.md](bug-states.md).
+   Fixes are left to try for KB400 and KB2563 (a consumer's leader epoch), KB1010 on S3, KB1018, KB1311 and KB284. Those under "Without a test" in the known issues need expected-failure tests.
+2. The leads of the `promises-*.md` and `retest-*.md` files. Many fixes were only read by their second tester; each file says which. KB2843, KB2844 and the automatic commits of KB2841 had none.
+   KB18's `ChainRepairer` never acted in five runs on real processes, for an unknown reason.
+3. [limits-of-real-services.md](limits-of-real-services.md) has the missed targets. The fixes of KB2421 and KB2422 have not run at that size, and the cost of PostgreSQL's search for new sequences is unmeasured.
+   The [checks under faults](promises-under-overload.md) ran at about 2,000 requests a second. KB2461, KB2462, KB2401, KB31, KB37, KB60, KB105 and KB501 had no further attempt.
 4. No stored fixture has cuts of real services from 8636c883. Its markers were undecodable for some time (KB2331), and only their bytes are pinned now.
-5. Structural checks that are not built: a simulated deposed source leader and returning standby with mutants, and a seeded round trip for PostgreSQL.
+5. The round trips have run 2,016 new seeds for S3, 750 for Kafka and 140 for PostgreSQL, against a target of 1,000 each. S3's has no multipart uploads, and Kafka's no deletions or compacted copies.
+6. The forks of `external` share one loopback address, which [can let two MinIOs share a port](intermittent-tests.md#complete-runs).
 
 ## Access
 
@@ -37,7 +40,7 @@ A restore key can end other readers' leases, and after a fleet's promotion every
 
 In this order:
 
-1. **Wrong answers:** KB363, and the rest of KB400. A PostgreSQL replica that `addresses` lacks and that the agent never saw connected can still reveal a lost commit without a flag; that has no test.
+1. **Wrong answers:** KB363, and the rest of KB400 and KB1014.
    A wait relies on clocks within 5 s after a loss. No cluster test waits for a lost Kafka record.
 2. **KB541 first:** one stall without an end, whose logs were not kept; four further runs did not repeat it. The takeover's excuses in `ProgressMonitor` and the S3 agent's shorter Kafka timeouts are the newest code on that path.
    **Freshness through faults** ([real-services-faults.md](real-services-faults.md), [final-measurements.md](final-measurements.md)): the target of 500 ms beyond a service's outage is missed. Beside a throttled broker a closure takes 3 to 5 periods,
@@ -45,14 +48,14 @@ In this order:
 3. Runs of earlier builds on overloaded machines had understated ages and write stalls. They were attributed to two later fixes and to the load, but not replayed. Real servers bypass the emulated disk, clock and network.
    No test has a silent journal broker for the S3 agent, or the Kafka cursor's pause.
 4. **A new PostgreSQL base** ([postgres-expiry.md](postgres-expiry.md)) crosses the link, starts again after a takeover, and reports a failure only in the log. Its link bytes and its effect on the window are unmeasured, and neither
-   `EndObserver` nor `StagedUploads` runs in the simulator. Standbys never shrink a compacted topic.
+   `EndObserver` nor `StagedUploads` runs in the simulator.
 5. **Takeover** ([takeover.md](takeover.md)) is timed only in the simulator, and saturated CPUs still cause one (KB366). The closure that ends a gap blocks the other sources, a lost writer repeats its seeding, and every seeding makes S3 list its whole bucket.
    By reading, two agents can hash one marker differently if one lacks the next epoch's record, which causes a reseed. `MarkerFollower.continuesJournal` has no mutant, and no test has a lost write during a long absence.
 6. **No failover onto hosts,** and no warm copy of Kafka or S3: the connectors lack `PlacementSupport`, and `HostNodes` starts only `crosscut` nodes. `init` writes only stand-in tables. A drill does not read back what it loads.
 7. The comparisons with streaming replication, a Kafka mirror, rclone and pgBackRest have not run.
 8. Every node has all connectors' jars on its class path. `ArchitectureTest` does not see the connectors' modules. The Python package has no asyncio wrappers or wait client.
 
-Kafka producers of transaction version 1 that always commit again within a round delay the cuts. Not tested: AWS, PgBouncer, PostgreSQL 16 and 17, and brokers before 4.4.
+Kafka producers of transaction version 1 that always commit again within a round delay the cuts. Not tested: AWS, a failover behind PgBouncer, PostgreSQL 16 and 17, and brokers before 4.4.
 
 ## Failover
 
@@ -99,13 +102,12 @@ The set-up of `reseedsWhenThePreviousGroupLosesABaseThatTheNewGroupNeeds` depend
 
 None of these is reproduced on a quiet machine.
 
-- **Elections:** after a measured latency of 2 s, `RaftTiming` waits 10 to 45 s for an election. That may be why `FleetFailoverTest` [had no catalog leader](test-command.md#eight-cores) on starved cores.
+- **Elections:** while the measured latency stays at 2 s, `RaftTiming` waits 10 to 45 s for an election. That may be why `FleetFailoverTest` [had no catalog leader](test-command.md#eight-cores) on starved cores.
 - **Replacements:** if one is abandoned after the new instance reached a single standby, which then fails, the other two may stay separated. Status names no ignored peer.
 - **Expiry:** the content of a restored
   delta with 50,000 uploads is unchecked, and it copied 410 objects a second on a loaded machine.
 - **Flags:** a copy with its original's host name, addresses and directory is dated like a
   rollback.
-- **Client libraries (only read):** `StandbyPoller.sendBatch` leaks a request slot after an `OutOfMemoryError`. During `close`, `ServerSession.finishOpening` can run callbacks under the session's lock, so one that blocks could deadlock.
 - **Failover:** most refusals before the fence leave `follow` stopped. If a connector's `createSource` fails, `promote --planned` names no source or remedy. After `recover`, a repeated `promote` can omit the cuts of a standby that has returned.
 - **Sources and clients:** One start on a full disk failed with 319 KB free, and two waits after its reseed were refused for an unrecorded reason. A stand-in's memory [was still rising](outside-check.md#thirty-minutes-with-a-disk-limit) after 30 minutes.
 - **Waits:** 37 waits were `UNPROVEN` after a link outage, a standby's rollback and full disks, perhaps because of KB241.
