@@ -32,6 +32,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -39,6 +40,12 @@ import tools.jackson.databind.node.ObjectNode;
 /** The configuration of a running backup gets other standbys. */
 class ReplacedStandbysTest extends OperatorTestBase {
   @AutoClose private final PortReservation ports = new PortReservation();
+
+  /** A block that is reserved later can be that of a promoted cluster which has not started. */
+  @BeforeEach
+  void reservePortBlock() throws IOException {
+    var _ = ports.allocateAddress();
+  }
 
   @Test
   void emptyStandbysDoNotCallAPromotedWriteLost() throws Exception {
