@@ -10,6 +10,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
@@ -50,6 +52,10 @@ final class ScriptedBroker implements Closeable {
 
   volatile View view;
   volatile List<Integer> fencedReplicaIds = List.of();
+
+  /** How far it has applied its controller's log. */
+  volatile LongSupplier metadataOffset = new AtomicLong()::incrementAndGet;
+
   private final int brokerId;
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
 
@@ -107,6 +113,7 @@ final class ScriptedBroker implements Closeable {
     return switch (request) {
       case ApiVersionsRequest _ ->
           new ApiVersionsResponseData()
+              .setFinalizedFeaturesEpoch(metadataOffset.getAsLong())
               .setApiKeys(
                   ApiVersionsResponse.filterApis(ApiMessageType.ListenerType.BROKER, false, false));
       case MetadataRequest _ -> describeView(view);
