@@ -24,3 +24,5 @@ each sequence. The cuts wait if its connection fails. An earlier release cannot 
 
 **What remains.** An existing role needs the `GRANT` that `doctor` names. The first sequence of a database is missing until the next search. A cut has at most 500, none of a template database, and can miss one whose file
 is replaced between the probe and the read.
+
+**Expected failure.** `RestoreTest.unloggedSequenceOfADatabaseThatTheAgentHasNeverOpenedContinuesInTheCopy`.

@@ -14,3 +14,5 @@
 `DriverEquivalenceTest.lockBeforeTheFirstQueryGivesTheNewestData` and `test_servers.py` show it.
 
 **What remains.** The query is still needed for a `FETCH` within a string of several statements, and in Java if a connection fresh from a pool or an XA branch opens its transaction with another statement.
+
+**Expected failure.** `SqlScriptTest.lockAfterAScriptThatFetchesFromAHeldCursorGivesTheNewestData`.

@@ -9,3 +9,5 @@
 **Test.** `FailoverTest.restoredCopyOfAReplicatedSourceIsADivergence`.
 
 **What remains.** A copy from an earlier build, or one whose `postgresql.auto.conf` was replaced, still passes for a failover.
+
+**Expected failure.** `FailoverTest.restoredCopyWithAReplacedSettingsFileIsADivergence`.

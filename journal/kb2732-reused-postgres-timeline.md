@@ -15,3 +15,5 @@ A replica's position has only a lower bound on its timeline, so a read of a drop
 
 **Cost: KB2806 is open.** A second tester let an existing replica follow the copy. It reports the earlier timeline until it flushes a page, so its reads are false losses until a checkpoint, as after an unproven failover.
 The position equals that of a replica that has the dropped commits, so exempting it would unflag unclosed cuts again. The earlier bug was worse.
+
+**Expected failure.** `FailoverTest.readOnAnExistingReplicaThatFollowsARestoredCopyIsNoLoss`, for KB2806.

@@ -11,3 +11,5 @@
 **Cost.** An outage of over 2^31 transactions with a restart is a false divergence.
 
 **What remains.** After a clean start or a further restart, and enough transactions, nothing on the server tells the two histories apart.
+
+**Expected failure.** `HistoryLossTest.cleanOldDiskIsADivergenceAfterItHasPassedTheMarkersWalAndTransactionId`.

@@ -11,3 +11,5 @@
 **Tests.** `SqlCommandTest`, `TrackingDataSourceTest.begunScriptHasTheDriversWarningsAndTransactionState`, `test_servers.py` and `SequenceReaderTest`. The logical slot has only the tester's script.
 
 **What remains.** A script that creates a logical slot through a function of its own fails.
+
+**Expected failure.** `SqlScriptTest.scriptCreatesALogicalSlotThroughAFunction`.

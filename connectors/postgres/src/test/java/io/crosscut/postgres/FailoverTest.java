@@ -258,6 +258,58 @@ class FailoverTest {
     }
   }
 
+  @Test
+  @KnownBug(ids = "KB2731", failure = "Expecting code to raise a throwable")
+  void restoredCopyWithAReplacedSettingsFileIsADivergence() throws Exception {
+    startCluster(1, Replication.SYNCHRONOUS);
+    Marker cut = backup.saveCut();
+    primary.executeSql("INSERT INTO payment VALUES (1)");
+    Path dataDirectory = backup.restoreCut(cut);
+    Files.writeString(dataDirectory.resolve("postgresql.auto.conf"), "work_mem = '8MB'\n");
+    PostgresServer copy = cluster.startCopy(dataDirectory);
+    assertThat(copy.queryValue("SELECT count(*) FROM payment")).isEqualTo("0");
+    PostgresConfig config =
+        TestBackup.createConfig(cluster, List.of(copy.getAddress()), directory, 60_000);
+
+    try (TestBackup next = new TestBackup(cluster, directory, config)) {
+      assertThatThrownBy(() -> next.source.placeMarkers(9, 9, cut))
+          .isInstanceOf(SourceDivergedException.class);
+    }
+  }
+
+  /** The replica has no WAL beyond the cut, and reads a commit of the copy. */
+  @Test
+  @KnownBug(ids = "KB2806", failure = "missing dependencies")
+  void readOnAnExistingReplicaThatFollowsARestoredCopyIsNoLoss() throws Exception {
+    // These settings keep the replica from flushing a page, which updates its reported timeline.
+    startCluster(
+        1, Replication.ASYNCHRONOUS, "bgwriter_lru_maxpages = 0", "checkpoint_timeout = 1h");
+    PostgresServer replica = cluster.listReplicas().getFirst();
+    awaitReplay(replica);
+    replica.disconnectFromPrimary();
+    primary = backup.startCopy(backup.saveCut());
+    replica.followPrimary(primary);
+    backup.close();
+    backup =
+        new TestBackup(
+            cluster,
+            directory,
+            TestBackup.createConfig(
+                cluster, List.of(primary.getAddress(), replica.getAddress()), directory, 60_000));
+    backup.seedSource();
+    primary.executeSql("INSERT INTO payment VALUES (1)");
+    awaitReplay(replica);
+    assertThat(replica.queryValue(SUM_QUERY)).isEqualTo("1");
+    PositionDependency read;
+    try (TrackedClient reader = new TrackedClient(replica)) {
+      read = reader.executeSql(SUM_QUERY);
+    }
+
+    assertThat(backup.source.extendMarker(backup.proposeMarker(), List.of(read)).missing())
+        .as("missing dependencies")
+        .isEmpty();
+  }
+
   /** To the agent, the promoted replica looks like a failed one, which must not stop the cuts. */
   @Test
   @KnownBug(ids = "KB1203", failure = "Expecting code to raise a throwable")

@@ -390,6 +390,36 @@ class HistoryLossTest {
   }
 
   @Test
+  @KnownBug(ids = "KB2734", failure = "Expecting code to raise a throwable")
+  void cleanOldDiskIsADivergenceAfterItHasPassedTheMarkersWalAndTransactionId() throws Exception {
+    backup.source.reconnect();
+    server.stop();
+    Path image = directory.resolve("image");
+    Commands.runCommand(
+        new ProcessBuilder("cp", "-a", server.getDataDirectory().toString(), image.toString()),
+        Duration.ofMinutes(5));
+    server.start();
+    server.executeSql("INSERT INTO payment VALUES (-1)");
+    backup.saveCut();
+    backup.source.close();
+    String transactionId = server.queryValue("SELECT txid_current()");
+    server.close();
+    new SystemDisk().deleteRecursively(server.getDataDirectory());
+    Files.move(image, server.getDataDirectory());
+    server.start();
+    // Each query uses one transaction id.
+    server.waitUntil(
+        () -> server.queryValue("SELECT txid_current() > " + transactionId).equals("t"));
+    recycleSegments(5);
+    assertThat(server.queryValue("SELECT min(id) FROM payment")).isEqualTo("1");
+
+    try (PostgresSource next = backup.createSource()) {
+      assertThatThrownBy(() -> next.openSuccessorSnapshot(backup.lastMarker).close())
+          .isInstanceOf(SourceDivergedException.class);
+    }
+  }
+
+  @Test
   void slotKeepsTheBacklogUpToItsLimit() throws Exception {
     releaseWal();
     recycleSegments(1);

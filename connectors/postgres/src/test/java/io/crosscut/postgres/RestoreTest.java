@@ -330,6 +330,34 @@ class RestoreTest {
     }
   }
 
+  /** The connection limit applies to the agent's role, and not to the test's superuser. */
+  @Test
+  @KnownBug(ids = "KB1802", failure = "next value of the copy's sequence")
+  void unloggedSequenceOfADatabaseThatTheAgentHasNeverOpenedContinuesInTheCopy() throws Exception {
+    server.executeSql("CREATE DATABASE limited CONNECTION LIMIT 0");
+    try {
+      try (Connection connection = RandomWorkload.openConnection(server, "limited");
+          Statement statement = connection.createStatement()) {
+        statement.execute("CREATE UNLOGGED SEQUENCE payment_id");
+        statement.execute(
+            "CREATE TABLE payment AS SELECT nextval('payment_id') AS id FROM generate_series(1,"
+                + " 100)");
+      }
+
+      try (PostgresServer copy = backup.startCopy(backup.seedSource());
+          Connection restored = RandomWorkload.openConnection(copy, "limited");
+          Statement query = restored.createStatement();
+          ResultSet row =
+              query.executeQuery("SELECT (SELECT max(id) FROM payment), nextval('payment_id')")) {
+        assertThat(row.next()).isTrue();
+        assertThat(row.getLong(1)).isEqualTo(100);
+        assertThat(row.getLong(2)).as("next value of the copy's sequence").isGreaterThan(100);
+      }
+    } finally {
+      server.executeSql("DROP DATABASE limited");
+    }
+  }
+
   @Test
   @KnownBug(ids = "KB1706", failure = "Expecting code to raise a throwable")
   void pgCtlFailsIfTheRecoveryDoesNotEnd() throws Exception {
