@@ -183,7 +183,7 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 | KB2461, KB2462, KB2505 | run | [limits-of-real-services](limits-of-real-services.md), and the known issues |
 | KB2563 | test | A context that never writes: [kb400-reused-kafka-offset](kb400-reused-kafka-offset.md) has a design |
 | KB2644 | test | `SET LOGGED` repeats values: [kb2641-postgres-round-trip](kb2641-postgres-round-trip.md) |
-| KB2661 | reading | Old Kafka disks can pass for a topic's deletion, since KB1010's fix: [kb2661-old-disks-pass-for-a-deletion](kb2661-old-disks-pass-for-a-deletion.md) |
+| KB2661 | test | Old Kafka disks can pass for a topic's deletion, since KB1010's fix: [kb2661-old-disks-pass-for-a-deletion](kb2661-old-disks-pass-for-a-deletion.md) |
 | KB2806 | run | False losses on a replica that follows a promoted copy, since KB2735's fix: [kb2732-reused-postgres-timeline](kb2732-reused-postgres-timeline.md) |
 
 ## Missing feature

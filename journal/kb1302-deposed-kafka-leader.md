@@ -31,3 +31,5 @@ It assumes that a broker which receives the log is not far behind in it. A major
 
 - **KB1952.** `LeaderChangeTest.firstEndOfANewLeaderIsDiscarded` returns a stale first end offset, as `Partition.fetchOffsetForTimestamp` can: its source reads the offset before the check of KIP-207.
 - **KB1954.** `CommitTokenOrderTest` suspends the real client's sender thread between `hasIncomplete` and `nextRequest`. Without the wrapper's `flush`, the commit then succeeds without its token record.
+
+**Expected failure.** `LeaderChangeTest.majorityWithoutAControllerIsOverruledByASuccessorThatWasNotInSync`. The agent can reach that successor, but asks it only if it is a bootstrap server.

@@ -18,3 +18,5 @@ Only a dependency that is still without an owner counts as untracked. A dependen
 **A partition that only its own replicas know.** That request at first went only to the brokers of known partitions, whose metadata can lag. It now goes to every unfenced broker, because a leader knows a partition before it
 acknowledges a record (`LeaderChangeTest.partitionThatOnlyItsOwnLeaderKnowsIsListed`). A broker without a known partition that does not answer delays one closure a minute by up to 2 s, and fails none.
 If all replicas of the new partition are such brokers, the write still counts as untracked.
+
+**Expected failure.** `LeaderChangeTest.newPartitionIsListedAfterItsOnlyBrokerHasFailedOneListing`. That broker answers again, but is not asked for a minute.

@@ -7,3 +7,5 @@
 **Fix.** Without an election that can have lost records, a missing position of a recreated topic counts as untracked. [KB1010](kb1010-deleted-kafka-topic.md) has what remains.
 
 **Test.** `KafkaSourceTest.positionThatNoDeletedTopicExplainsIsMissing` required the flag for this input. It now requires it after such an election, and none without.
+
+**Expected failure.** `UntrackedDependencyTest.lostRecordOfARecreatedTopicIsMissing`.

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crosscut.kafka.broker.ClusterClient.OffsetKind;
 import io.crosscut.kafka.cut.LogPrefix;
 import io.crosscut.kafka.source.KafkaSource;
+import io.crosscut.knownbugs.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -137,6 +138,23 @@ class LeaderChangeTest {
     assertThat(readEndOffset()).isEqualTo(100);
   }
 
+  /** The two replicas list their successor as a broker, and the client can reach it. */
+  @Test
+  @KnownBug(ids = "KB1302", failure = "end offset after the election")
+  void majorityWithoutAControllerIsOverruledByASuccessorThatWasNotInSync() throws IOException {
+    for (FakeBroker broker : List.of(first, second)) {
+      broker.setView(0, first, second);
+      broker.otherBrokers = List.of(third);
+    }
+    third.setView(0, first, second);
+    assertThat(readEndOffset()).isEqualTo(100);
+
+    List.of(first, second).forEach(broker -> broker.metadataOffset = () -> 7);
+    third.setView(2, third);
+
+    assertThat(readEndOffset()).as("end offset after the election").isEqualTo(300);
+  }
+
   @Test
   void partitionThatOnlyItsOwnLeaderKnowsIsListed() throws IOException {
     first.setView(0, first, second);
@@ -156,6 +174,25 @@ class LeaderChangeTest {
     third.isDown = true;
     try (KafkaSource source = new KafkaSource(() -> FakeBroker.createConfig(first))) {
       assertThat(callBrokers(source::refreshStreamIds)).hasSize(1);
+    }
+  }
+
+  @Test
+  @KnownBug(ids = "KB1307", failure = "streams after the broker's return")
+  void newPartitionIsListedAfterItsOnlyBrokerHasFailedOneListing() throws IOException {
+    first.setView(0, first, second);
+    second.setView(0, first, second);
+    first.otherBrokers = List.of(third);
+    third.isDown = true;
+    try (KafkaSource source = new KafkaSource(() -> FakeBroker.createConfig(first))) {
+      assertThat(callBrokers(source::refreshStreamIds)).hasSize(1);
+
+      third.hasNewPartition = true;
+      third.isDown = false;
+
+      assertThat(callBrokers(source::refreshStreamIds))
+          .as("streams after the broker's return")
+          .hasSize(2);
     }
   }
 

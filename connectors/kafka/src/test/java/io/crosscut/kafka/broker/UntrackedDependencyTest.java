@@ -15,10 +15,12 @@ import io.crosscut.kafka.cut.CutCoverage;
 import io.crosscut.kafka.cut.CutState;
 import io.crosscut.kafka.cut.LeaderHistory;
 import io.crosscut.kafka.cut.LogPrefix;
+import io.crosscut.kafka.cut.TopicHistory;
 import io.crosscut.kafka.source.KafkaSource;
 import io.crosscut.knownbugs.KnownBug;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -55,6 +57,21 @@ class UntrackedDependencyTest {
         .isEmpty();
   }
 
+  /** The record is newer than the deletion, and above the end of the deleted topic. */
+  @Test
+  @KnownBug(ids = "KB2842", failure = "missing dependencies of the recreated topic")
+  void lostRecordOfARecreatedTopicIsMissing() throws IOException {
+    long nowMs = System.currentTimeMillis();
+    observeRecord(11, nowMs);
+    assertThat(extendAfterRollback(Map.of()).missing()).hasSize(1);
+
+    MarkerExtension extension =
+        extendAfterRollback(
+            Map.of(PARTITION.topic(), new TopicHistory.Deletion(nowMs - 3_600_000, 3)));
+
+    assertThat(extension.missing()).as("missing dependencies of the recreated topic").hasSize(1);
+  }
+
   @Test
   @KnownBug(
       ids = {"KB1303", "KB1404"},
@@ -82,21 +99,32 @@ class UntrackedDependencyTest {
 
   /** The last marker before the two elections has ended at offset 3, and the log now ends at 10. */
   private MarkerExtension extendAfterElections(DependencyContext writer) throws IOException {
+    return extendMarker(writer, new LeaderHistory(0, 2, 3, electionMs), TopicHistory.UNKNOWN);
+  }
+
+  /** The broker has returned to the last marker's end at offset 10, in the same leader epoch. */
+  private MarkerExtension extendAfterRollback(Map<String, TopicHistory.Deletion> deletionsByTopic)
+      throws IOException {
+    return extendMarker(
+        context,
+        new LeaderHistory(0, 2, 0, 0),
+        new TopicHistory(1, new TreeMap<>(deletionsByTopic)));
+  }
+
+  private static MarkerExtension extendMarker(
+      DependencyContext writer, LeaderHistory leaders, TopicHistory history) throws IOException {
     try (FakeBroker broker = new FakeBroker(0);
         KafkaSource source = new KafkaSource(() -> FakeBroker.createConfig(broker))) {
       broker.setView(2, broker);
       CutState empty = CutCodec.decodeMarker(source.readTail());
       CutState.Partition partition =
-          new CutState.Partition(
-              PARTITION,
-              LogPrefix.createAt(10),
-              0,
-              0,
-              new TreeMap<>(),
-              new LeaderHistory(0, 2, 3, electionMs));
+          new CutState.Partition(PARTITION, LogPrefix.createAt(10), 0, 0, new TreeMap<>(), leaders);
       Marker marker =
           CutCodec.encodeMarker(
-              1, new CutState("cluster", empty.topics(), List.of(partition), List.of()), 1);
+              1,
+              new CutState("cluster", empty.topics(), List.of(partition), List.of())
+                  .withHistory(history),
+              1);
       broker.highWatermark = () -> 10;
       broker.fetchHandler =
           _ ->
