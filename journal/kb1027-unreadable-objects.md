@@ -35,3 +35,5 @@ If the probe finds nothing, the cuts wait as before (`absentPrivilegeOmitsNoObje
 
 That test failed once in 30 runs, with two dead connections in a row. MinIO closes a connection after a denied GET without `Connection: close`. In a loop of such requests, 993 of 1,989 failed on a pooled connection, and none of 1,973
 once `ObjectClient` discarded it. No test forces that race.
+
+**Expected failure.** `UnreadableObjectTest.deniedObjectStopsNoCutIfOnlyOneOfManyObjectsIsReadable`.

@@ -27,3 +27,5 @@ newest version is checked. Nor does the topic name the versions from the `max_up
 **Cost.** A reseed lists the bucket once more. Nodes have format 2, which earlier releases cannot read.
 
 **Tests.** `ReseedTest`, and the last step of `S3BackupTest`; for KB1015, `S3SourceTest.lossOfTheLastWriteStopsTheNextMarkerWithoutAListing` and `lossThatOnlyAListingFindsInvalidatesTheCutsSinceThePreviousOne`.
+
+**Expected failure.** `ReseedTest.lossBelowTheNewestVersionFailsTheSeedingWithoutTheMarkerTopic`.

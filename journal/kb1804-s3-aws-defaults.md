@@ -18,3 +18,5 @@ On AWS, deleting an absent key creates a delete marker, and `ExpiredObjectDelete
 marker of an empty key would have been simpler, but an old disk that lacks a put and its deletion would then pass until the next listing.
 
 A delete marker takes four of the index's 3 million entries. One that expires before any marker includes it is still a missing dependency. `ExpiredDeleteMarkerTest` shows the fix.
+
+**Expected failure.** `ExpiredDeleteMarkerTest.journaledMarkerThatExpiresBeforeAnyCutIsNoLoss`, for KB1806.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.SourceDivergedException;
+import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.knownbugs.KnownBug;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /**
  * On AWS, deleting an absent key creates a delete marker, which a lifecycle rule can remove at
@@ -91,6 +93,29 @@ class ExpiredDeleteMarkerTest {
     bucket.deleteVersion(replaced);
 
     assertThatCode(backup::cutAllItems).as("the cut after the deletion").doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownBug(ids = "KB1806", failure = "missing dependencies")
+  void journaledMarkerThatExpiresBeforeAnyCutIsNoLoss() throws Exception {
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    // A running agent could prefetch the marker from its journal entry.
+    backup.source.close();
+    S3Client client = bucket.openTrackedClient(bucket.openTracker());
+    ItemDependency object = putText("key", "1");
+    DependencyContext context = new DependencyContext();
+    ItemDependency marker;
+    try (DependencyContext.Scope _ = context.makeCurrent()) {
+      marker = bucket.deleteKey(client, "key");
+    }
+    bucket.deleteVersion(object);
+
+    bucket.deleteVersion(marker);
+
+    backup.source = bucket.openSource();
+    backup.saveCut(backup.proposeMarker(), context.getToken().dependencies());
+    assertThat(backup.getTexts()).isEmpty();
+    assertThat(backup.missing).as("missing dependencies").isEmpty();
   }
 
   private ItemDependency putText(String key, String text) {

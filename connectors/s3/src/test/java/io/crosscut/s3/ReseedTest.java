@@ -12,6 +12,7 @@ import io.crosscut.externalclient.DependencyContext;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ItemDependency;
 import io.crosscut.externalclient.PositionDependency;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.s3.log.MarkerLog;
 import io.crosscut.s3.log.MarkerNode;
 import io.crosscut.s3.log.MarkerNode.Link;
@@ -119,6 +120,22 @@ class ReseedTest {
       assertThatThrownBy(() -> backup.readSnapshot(snapshot))
           .isInstanceOf(SourceDivergedException.class);
     }
+  }
+
+  @Test
+  @KnownBug(ids = "KB1402", failure = "Expecting code to raise a throwable")
+  void lossBelowTheNewestVersionFailsTheSeedingWithoutTheMarkerTopic() throws Exception {
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    ItemDependency lost = putText("lost", "1");
+    backup.cutDependencies(List.of(lost));
+    backup.cutDependencies(List.of(putText("newest", "1")));
+    assertThat(backup.getTexts()).containsOnlyKeys("lost", "newest");
+    backup.source.close();
+    recreateTopics(List.of(bucket.names.getMarkerTopic()));
+    bucket.deleteVersion(lost);
+    backup.source = bucket.openSource();
+
+    assertThatThrownBy(backup::reseedBucket).isInstanceOf(SourceDivergedException.class);
   }
 
   @Test

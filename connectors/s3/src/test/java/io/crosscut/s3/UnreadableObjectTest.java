@@ -1,6 +1,7 @@
 package io.crosscut.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crosscut.connector.source.Marker;
@@ -8,6 +9,7 @@ import io.crosscut.connector.source.SourceSnapshot;
 import io.crosscut.connector.source.SourceTrimmedException;
 import io.crosscut.externalclient.DependencyToken;
 import io.crosscut.externalclient.ItemDependency;
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.s3.bucket.VersionListing;
 import io.crosscut.s3.log.MarkerLog;
 import io.crosscut.s3.log.MarkerNode;
@@ -182,6 +184,24 @@ class UnreadableObjectTest {
     backup.source.verifyMarker(backup.marker);
     backup.cutAllItems();
     assertThat(backup.getTexts()).hasSize(2).containsKey("later");
+  }
+
+  /** The agent has read the second key before, but samples only 16 keys to prove its privilege. */
+  @Test
+  @KnownBug(ids = "KB1027", failure = "the cut with the denied object.*403")
+  void deniedObjectStopsNoCutIfOnlyOneOfManyObjectsIsReadable() throws Exception {
+    bucket.deniedPrefix = "*-denied";
+    bucket.putText(bucket.plainClient, "01-readable", "1");
+    TestBackup backup = TestBackup.seedBucket(bucket);
+    assertThat(backup.getTexts()).containsOnlyKeys("01-readable");
+    for (int index = 2; index < 32; index++) {
+      bucket.putText(bucket.plainClient, "%02d-denied".formatted(index), "1");
+    }
+    bucket.journalWrite(bucket.putText(bucket.plainClient, "00-denied", "1"), 1);
+
+    assertThatCode(backup::cutJournal)
+        .as("the cut with the denied object")
+        .doesNotThrowAnyException();
   }
 
   /** An acknowledgement waives the dependencies that it has seen. */

@@ -3,11 +3,13 @@ package io.crosscut.s3.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crosscut.knownbugs.KnownBug;
 import io.crosscut.s3.S3Config;
 import io.crosscut.s3.log.ScriptedBroker.View;
 import io.crosscut.s3.log.TopicReader.TopicRecord;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +53,37 @@ class DeposedLeaderTest {
         follower.view = leader.view;
 
         assertThat(journal.readEndOffset()).isEqualTo(10);
+      }
+    }
+  }
+
+  /** Three of five replicas lose their controller, and the agent can reach the other two. */
+  @Test
+  @KnownBug(ids = "KB1403", failure = "end offset after the election")
+  void journalEndsAtTheSuccessorOfAMajorityWithoutAController() throws Exception {
+    try (ScriptedBroker former = new ScriptedBroker(0);
+        ScriptedBroker firstFollower = new ScriptedBroker(1);
+        ScriptedBroker secondFollower = new ScriptedBroker(2);
+        ScriptedBroker successor = new ScriptedBroker(3);
+        ScriptedBroker successorFollower = new ScriptedBroker(4)) {
+      List<ScriptedBroker> majority = List.of(former, firstFollower, secondFollower);
+      List<ScriptedBroker> minority = List.of(successor, successorFollower);
+      for (ScriptedBroker broker : Stream.concat(majority.stream(), minority.stream()).toList()) {
+        broker.view = new View(0, majority, 10);
+        broker.outOfSyncReplicas = minority;
+      }
+      try (KafkaConnection kafka = new KafkaConnection(createConfig(former))) {
+        Journal journal = new Journal(kafka, ScriptedBroker.TOPIC);
+        assertThat(journal.readEndOffset()).isEqualTo(10);
+
+        majority.forEach(broker -> broker.metadataOffset = () -> 7);
+        for (ScriptedBroker broker : minority) {
+          broker.outOfSyncReplicas = List.of();
+          broker.fencedReplicaIds = List.of(0, 1, 2);
+          broker.view = new View(2, minority, 20);
+        }
+
+        assertThat(journal.readEndOffset()).as("end offset after the election").isEqualTo(20);
       }
     }
   }

@@ -53,6 +53,9 @@ final class ScriptedBroker implements Closeable {
   volatile View view;
   volatile List<Integer> fencedReplicaIds = List.of();
 
+  /** It lists these as unfenced brokers and replicas, beside the in-sync ones. */
+  volatile List<ScriptedBroker> outOfSyncReplicas = List.of();
+
   /** How far it has applied its controller's log. */
   volatile LongSupplier metadataOffset = new AtomicLong()::incrementAndGet;
 
@@ -149,7 +152,9 @@ final class ScriptedBroker implements Closeable {
 
   private MetadataResponseData describeView(View view) {
     MetadataResponseData metadata = new MetadataResponseData().setClusterId("cluster");
-    for (ScriptedBroker broker : view.inSync()) {
+    List<ScriptedBroker> unfenced =
+        Stream.concat(view.inSync().stream(), outOfSyncReplicas.stream()).toList();
+    for (ScriptedBroker broker : unfenced) {
       metadata
           .brokers()
           .add(
@@ -163,7 +168,10 @@ final class ScriptedBroker implements Closeable {
         new MetadataResponsePartition()
             .setLeaderId(brokerIds.getFirst())
             .setLeaderEpoch(view.leaderEpoch())
-            .setReplicaNodes(Stream.concat(brokerIds.stream(), fencedReplicaIds.stream()).toList())
+            .setReplicaNodes(
+                Stream.concat(
+                        unfenced.stream().map(broker -> broker.brokerId), fencedReplicaIds.stream())
+                    .toList())
             .setIsrNodes(brokerIds);
     metadata
         .topics()
