@@ -20,11 +20,11 @@ Start with [snapshot-algorithms.md](snapshot-algorithms.md), then [deltas-and-fr
 | External sources | [closure-rounds](closure-rounds.md), [dependency-token](dependency-token.md), [external-waits](external-waits.md), [takeover](takeover.md), [real-services-latency](real-services-latency.md), [python-wrappers](python-wrappers.md), [replicated-services](replicated-services.md), [real-services-checker](real-services-checker.md), [real-services-faults](real-services-faults.md), [real-services-on-hosts](real-services-on-hosts.md), [real-services-peak](real-services-peak.md), [cold-takeover](cold-takeover.md), [external-drills](external-drills.md) |
 | PostgreSQL | [postgres-wrapper](postgres-wrapper.md), [wrapper-speed](wrapper-speed.md), [postgres-backlog](postgres-backlog.md), [postgres-markers](postgres-markers.md), [postgres-snapshots](postgres-snapshots.md), [postgres-expiry](postgres-expiry.md), [postgres-lost-commits](postgres-lost-commits.md) |
 | Kafka | [kafka-cuts](kafka-cuts.md), [kafka-restore](kafka-restore.md), [kafka-read-path](kafka-read-path.md) |
-| S3 | [s3-markers](s3-markers.md), [s3-at-the-peak](s3-at-the-peak.md) |
+| S3 | [s3-markers](s3-markers.md), [s3-at-the-peak](s3-at-the-peak.md), [s3-round-trip-seeds](s3-round-trip-seeds.md) |
 | Wrong answers | [connection-id-mac](connection-id-mac.md), [election-and-saving-states](election-and-saving-states.md), [environment-faults](environment-faults.md), [flags-from-content](flags-from-content.md), [unpreventable-cases](unpreventable-cases.md), [untracked-writes](untracked-writes.md), [verify-imports-at-a-limit](verify-imports-at-a-limit.md) |
 | Code | [module-layout](module-layout.md), [explicit-states](explicit-states.md), [connector-api](connector-api.md) |
 | Reviews | [review-read-paths-kafka-postgres](review-read-paths-kafka-postgres.md), [review-read-paths-s3-recovery](review-read-paths-s3-recovery.md), [design-review](design-review.md), [design-review-backup](design-review-backup.md), [test-changes](test-changes.md), [test-changes-speed](test-changes-speed.md), [test-changes-wrong-answers](test-changes-wrong-answers.md), [test-changes-features](test-changes-features.md), [fault-tests](fault-tests.md), [test-command](test-command.md) |
-| Outside tests | [promises-connector-read-paths](promises-connector-read-paths.md), [promises-external](promises-external.md), [promises-failover](promises-failover.md), [promises-history](promises-history.md), [promises-operator-procedures](promises-operator-procedures.md), [retest-postgres-and-core](retest-postgres-and-core.md), [retest-postgres-sequences-and-scripts](retest-postgres-sequences-and-scripts.md), [retest-kafka-and-s3](retest-kafka-and-s3.md), [retest-kafka-compaction-and-s3-intents](retest-kafka-compaction-and-s3-intents.md), [retest-recovery-and-archive](retest-recovery-and-archive.md), [intermittent-tests](intermittent-tests.md); their scripts are in [repro](repro), [retest-recovery-and-elections](retest-recovery-and-elections.md) |
+| Outside tests | [promises-connector-read-paths](promises-connector-read-paths.md), [promises-external](promises-external.md), [promises-failover](promises-failover.md), [promises-history](promises-history.md), [promises-operator-procedures](promises-operator-procedures.md), [promises-under-overload](promises-under-overload.md), [retest-postgres-and-core](retest-postgres-and-core.md), [retest-postgres-sequences-and-scripts](retest-postgres-sequences-and-scripts.md), [retest-kafka-and-s3](retest-kafka-and-s3.md), [retest-kafka-compaction-and-s3-intents](retest-kafka-compaction-and-s3-intents.md), [retest-recovery-and-archive](retest-recovery-and-archive.md), [intermittent-tests](intermittent-tests.md); their scripts are in [repro](repro), [retest-recovery-and-elections](retest-recovery-and-elections.md) |
 | Coordinators | [raft-library](raft-library.md), [restart-gate](restart-gate.md), [coordinator-incarnations](coordinator-incarnations.md) |
 | Security | [mutual-tls](mutual-tls.md), [epoch-authentication](epoch-authentication.md), [fuzzing](fuzzing.md) |
 | Stand-ins | [commit path](standin-commit-path.md), [state store](standin-state-store.md), [transfers](standin-transfers.md), [sessions](standin-sessions.md), [resent-writes](resent-writes.md), [control-block-deletion](control-block-deletion.md), [live-service](live-service.md), [empty-source-disk](empty-source-disk.md) |

@@ -217,8 +217,8 @@ For a partly fixed bug, the evidence concerns the fix; its remainder is from rea
 |---|---|---|---|---|
 | Fixed | 155 | 95 | 56 | 4 |
 | Partly fixed | 55 | 29 | 22 | 4 |
-| Open | 17 | 4 | 4 | 9 |
+| Open | 17 | 4 | 5 | 8 |
 | Missing feature | 1 | 0 | 0 | 1 |
 | Documented design limit | 18 | 0 | 0 | 18 |
 | Not examined | 8 | 0 | 0 | 8 |
-| Total | 254 | 128 | 82 | 44 |
+| Total | 254 | 128 | 83 | 43 |

@@ -46,6 +46,15 @@ The other Kafka and S3 suspects, and the tests of the last stage, were not repea
 | c62fe5c2, `--large` on 32 cores | Nothing | `system` and 100 mutants passed. `PostgresExpiryTest` failed, because of KB2569 |
 | 42fd15ef, on 32 cores | Each other | `external` and `scenarios` passed |
 | 42fd15ef, on 8 cores | Other jobs, at first | The classes of `system` and `external` that CI runs, and that 7efb98bc had not reached, passed |
+| e6c2e450, in CI on 8 cores | Nothing | Passed in 79 minutes |
+| About d817a4bd, `--large` on 12 of 32 cores | Load tests on the others | `external` passed, and `system` except `KnownIssuesTest`, whose page was not yet updated. Stopped during the mutants |
+| 1cfe0bf9, on 8 cores | Other builds | `servers`, `checks` and `scenarios` passed. Stopped for three further fixes |
+| 1cfe0bf9, `--large` on 32 cores | Ten loops of MinIO starts, for a minute | `system` passed. `ApplicationTest` failed in its set-up; see below. Stopped during the mutants |
+| ae5572e2, `--large` on 32 cores | Nothing | `external` and 104 mutants passed. `ReplacedStandbysTest` drew the port block of a promoted cluster that had not started. It now reserves its block first, and passed alone; that race was not forced |
+| ae5572e2, on 8 faster cores | One build at a low priority | 28:33. One deterministic failure: the scripted broker of `DeposedLeaderTest` reported no metadata offset, which another fix had begun to require. Only that fixture changed |
+
+`ApplicationTest`'s MinIO answered its readiness probes, and then refused the signature of `CreateBucket`. 939 further starts did not repeat that, and **the cause is unproven.** Two MinIOs can listen on one port, which a trial confirmed,
+and the other fork started its servers on the same loopback address at that time. CI has one such fork.
 
 Two failures occurred outside those runs. `SourceFailureScenarioTest` failed because its faults did not reach a new connector method, which they now do. `FleetFailoverTest` found no catalog leader within 10 s once, on three cores
 beside a complete run. Its logs were not found, so starvation is only the probable cause.

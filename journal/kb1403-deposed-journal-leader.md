@@ -19,6 +19,7 @@ A write with `acks=all` would also prove the leader, but the agent may only read
 
 Nobody confirms such a leader, and an eligible replica can replace it unnoticed. A replicated journal must have `min.insync.replicas` of 2 or more, so that leader accepts no entry anyway. `Journal` now refuses its end offset, and the cuts wait.
 They waited before from the next marker node on, which each listing writes, if the marker topic had lost the same replicas. `journalHasNoEndWhileItsLeaderIsTheOnlyInSyncReplica` failed before.
+The journal's reader also has the check of [KB1302](kb1302-deposed-kafka-leader.md), which was built at the same time and covers most of this case. Removing this second check would let cuts continue slightly longer; that was not done.
 
 A deposed minority of the replicas fails the check of its controller's log in [KB1302](kb1302-deposed-kafka-leader.md). A deposed majority still confirms its leader.
 

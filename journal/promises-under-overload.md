@@ -82,3 +82,7 @@ Five attempts have no result: three had errors in the harness, one exceeded the 
 - After a synchronous PostgreSQL failover, 399 of 660 cuts of run 1 had an untracked write, for 48 s. The likely cause is the carried positions of the former run.
 - In run 24, a candidate replaced an S3 writer that had worked on its backlog for 26 s, and began that work again (KB2422).
 - A marker of 4 MiB needs several Kafka clusters, and was not tried.
+
+## Repeated on ae5572e2
+
+One run of `cases.sh faults` with seed 435716 passed: 221 waits were confirmed, and six restored cuts of up to 1.7 million items had no violation and no flag. The greatest age was 41 s, and the backup was healthy 30 s after the load had ended.

@@ -93,5 +93,8 @@ The question for a 32-core machine: does `scripts/test --large` pass, and how lo
 It passed in 15 minutes, except for [a port collision](kb2569-ports-in-the-ephemeral-range.md); the `external` job passed after that fix. A class takes about twice its 32-core time alone on 8 cores, 3.5 times beside a second cluster, and 4.5 times beside two.
 The list has the classes of about 45 s or more, except `ApplicationTest`, which runs Python's checks, and `PaymentClosureTest`.
 
-**The present `scripts/test` has not run in one piece.** Its [parts](intermittent-tests.md#complete-runs) add up to about 70 minutes on 8 cores: 11 for the build, `servers`, `checks` and `latency`, an estimated 32 for `system` and `external`,
-18 for the unit tests, and an estimated 9 for `scenarios`.
+CI then took 79 of its 90 minutes. Before more tests were added, four further classes of about 30 s or more moved to that list: `AuditTest`, `BenchHostsTest`, `LocalClusterTest` and `OneWriterTest`.
+By estimate, they took about as long as the new tests. The deterministic jobs now run first, because `--large` shows a failure on processes sooner.
+
+On another machine with 8 cores, ae5572e2 took only 28:33: `checks` 65 s, `scenarios` 260, `modules` 479 beside `connectors`, `archive` and `monitoring` with 516, `latency` 249, and `system` 576 beside `external`.
+So machines differ by a factor of nearly three, and that run does not show the margin on a slow one.
